@@ -2,7 +2,10 @@
 
 use stripefs_layout::{ComponentChange, FileId, MigrationId, Placement, StripingChange};
 use stripefs_protocol::Call;
-use stripefs_protocol::metadata::{ClusterStatus, GetStatus, MetadataError, RequestId, StartMigration};
+use stripefs_protocol::metadata::{
+    ClusterStatus, EvictSession, GetStatus, ListClients, MetadataError, RequestId, SessionState,
+    StartMigration,
+};
 
 use crate::{Client, Result};
 
@@ -18,6 +21,17 @@ impl Client {
 }
 
 impl Administration {
+    /// Releases the files that are retained for ended sessions, so that the unlinked ones are freed.
+    #[doc(hidden)]
+    pub async fn evict_retained_sessions(&self) -> Result<()> {
+        for client in self.call(ListClients { sessions: None }).await? {
+            if client.state == SessionState::Retained {
+                self.call(EvictSession { session: client.session }).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Sends a request that has no [`RequestId`], and repeats it until the leader answers.
     #[doc(hidden)]
     pub async fn call<C: Call<Error = MetadataError>>(&self, call: C) -> Result<C::Response> {

@@ -166,7 +166,8 @@ impl Client {
     }
 
     /// Ends the session, which releases its locks, once no write of this client can take effect any more. Calls
-    /// in flight may fail with [`Error::Closed`], and later ones do.
+    /// in flight may fail with [`Error::Closed`], and later ones do. A change of size, or an append across a stripe
+    /// unit's end, that was sent is completed first, however long that takes.
     pub async fn close(&self) -> Result<()> {
         self.context.close_session().await
     }

@@ -29,7 +29,7 @@ use crate::handover::{ChangeKind, Handover};
 use crate::numbers::{InFlightNumber, InFlightNumbers};
 use crate::open_file::OpenFile;
 use crate::page_lease::LeaseHolders;
-use crate::pending_changes::{Attempts, PendingChanges};
+use crate::pending_changes::{Attempts, ChangeScope, PendingChanges};
 use crate::retry::Retry;
 use crate::server::ServerView;
 use crate::session::{Session, Sessions, detect_expiry};
@@ -205,7 +205,7 @@ impl Context {
         build_call: impl FnOnce(RequestId) -> C,
     ) -> Result<C::Response> {
         let (id, _in_flight) = self.allocate_request_id();
-        self.send_change(id, build_call(id)).await
+        self.send_scoped_change(ChangeScope::Other, id, build_call(id)).await
     }
 
     /// Like [`Self::change_metadata`], but it also takes effect once if a successor repeats it.
@@ -225,7 +225,16 @@ impl Context {
         id: RequestId,
         call: C,
     ) -> Result<C::Response> {
-        let mut attempts = Attempts::new(self, None);
+        self.send_scoped_change(ChangeScope::Namespace, id, call).await
+    }
+
+    async fn send_scoped_change<C: Call<Error = MetadataError>>(
+        &self,
+        scope: ChangeScope,
+        id: RequestId,
+        call: C,
+    ) -> Result<C::Response> {
+        let mut attempts = Attempts::new(self, scope);
         let result = self.repeat_call(call, Some((id, &mut attempts))).await;
         attempts.finish(!matches!(result, Err(Error::Unreachable { .. } | Error::Closed))).await;
         result
@@ -282,7 +291,8 @@ impl Context {
     ///
     /// Writes continue through a metadata outage. A truncate that failed and was committed afterwards would
     /// erase them, and no deadline can withdraw an entry from a deposed leader's log. The wait can outlast
-    /// the caller's file locks, so the change fails once their `lock_session` has ended.
+    /// the caller's file locks, so the change fails once their `lock_session` has ended. Each attempt still has a
+    /// deadline, because the network can deliver it after this process has died.
     pub(crate) async fn change_attributes(
         self: &Arc<Self>,
         user: &User,
@@ -312,13 +322,13 @@ impl Context {
         let truncate = async move {
             let (id, _in_flight) = context.allocate_change_id(ChangeKind::Truncate, file);
             let (call, send_time) = (build_call(id), context.runtime.get_boot_time());
-            let result = context.retry_without_timeout(|| context.call_metadata(call.clone())).await;
+            let result = context.retry_without_timeout(|| context.send_change(id, call.clone())).await;
             let has_expired = session.is_some_and(|session| detect_expiry(&session, &result));
             let attributes = if has_expired { Err(Error::LockLost(file)) } else { result }?;
             OpenFile::publish_truncate(&context, file, send_time).await;
             Ok(attributes)
         };
-        self.run_to_completion(file, truncate).await
+        self.run_irrevocable_change(file, truncate).await
     }
 
     /// Repeats `call` until it succeeds or fails permanently, whatever the wait policy.

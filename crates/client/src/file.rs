@@ -13,7 +13,9 @@ use stripefs_coding::ByteChain;
 use stripefs_handover::{Persistent, Record, RecordKind};
 use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{AttributeChanges, Attributes, FileError, FileLock, LockFamily, User};
+use stripefs_protocol::metadata::{
+    AttributeChanges, Attributes, FileError, FileLock, LockFamily, LockKind, User,
+};
 use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
 use crate::context::Context;
@@ -44,6 +46,7 @@ pub(crate) struct HandleRecord {
     file: FileId,
     mode: AccessMode,
     lock_epoch: LockEpoch,
+    has_taken_lock: bool,
     /// The errno that a sync reports for the first failed write, and that write's message.
     write_error: Option<(i32, String)>,
 }
@@ -61,6 +64,17 @@ impl Handle {
             let file = file.clone();
             Box::pin(async move { file.wait_for_recalls().await })
         })
+    }
+
+    async fn set_lock(&self, request: &LockRequest, waits: bool) -> Result<()> {
+        self.file.set_lock(self.number, request, waits).await?;
+        if request.kind != LockKind::Unlock
+            && self.file.locking_handles.lock().insert(self.number, self.lock_epoch).is_none()
+            && let Some(record) = &mut *self.record.lock()
+        {
+            record.update(&HandleRecord { has_taken_lock: true, ..record.read() });
+        }
+        Ok(())
     }
 }
 
@@ -96,6 +110,7 @@ impl File {
             file: file.id,
             mode: layout_lock.mode,
             lock_epoch,
+            has_taken_lock: false,
             write_error: None,
         };
         let mut record = None;
@@ -113,8 +128,9 @@ impl File {
         file: Arc<OpenFile>,
         layout_lock: LayoutLockReference,
         record: Option<Record<HandleRecord>>,
-        HandleRecord { number, user, file: id, lock_epoch, write_error, .. }: HandleRecord,
+        HandleRecord { number, user, file: id, lock_epoch, has_taken_lock, write_error, .. }: HandleRecord,
     ) -> Self {
+        file.locking_handles.lock().extend(has_taken_lock.then_some((number, lock_epoch)));
         let account = Account::new(&file.context.meter, user.uid, file.context.options.job, Some(id));
         let ((read_pattern, own_blocks), record) = (Default::default(), Mutex::new(record));
         let handle =
@@ -400,8 +416,7 @@ impl File {
     /// If the session expires while the client holds a lock on a file, every handle that it has open on
     /// that file refuses writes with [`Error::LockLost`].
     pub async fn set_lock(&self, request: LockRequest) -> Result<()> {
-        let handle = self.get_handle()?;
-        handle.file.set_lock(handle.number, &request, false).await
+        self.get_handle()?.set_lock(&request, false).await
     }
 
     /// Like [`Self::set_lock`], but waits for conflicting locks.
@@ -415,8 +430,7 @@ impl File {
     ) -> Result<()> {
         let mut cancellation = pin!(cancellation);
         loop {
-            let handle = self.get_handle()?;
-            match handle.file.set_lock(handle.number, &request, true).await {
+            match self.get_handle()?.set_lock(&request, true).await {
                 Err(Error::File(FileError::WouldBlock)) if cancellation.as_mut().now_or_never().is_some() => {
                     return Err(Error::Cancelled);
                 }
@@ -459,6 +473,7 @@ async fn release_handle_locks(file: &OpenFile, handle: u64) -> Result<()> {
 impl Drop for Handle {
     /// The session outlives the handle, so nothing else would release the locks that remain.
     fn drop(&mut self) {
+        self.file.locking_handles.lock().remove(&self.number);
         if self.file.list_lock_owners(self.number).is_empty() {
             return;
         }

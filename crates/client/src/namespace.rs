@@ -55,6 +55,8 @@ impl Client {
     }
 
     /// With `has_write_handle`, a new size needs no write permission.
+    ///
+    /// A new size fails with [`Error::LockLost`] while a handle whose locks on `file` were lost is open.
     pub async fn set_attributes(
         &self,
         user: &User,
@@ -63,11 +65,22 @@ impl Client {
         has_write_handle: bool,
     ) -> Result<Attributes> {
         let open_file = self.context.sessions.layout_locks.lock().get_file(file);
+        // In this order, a session that ends in between fails the check.
         let lock_session = open_file.and_then(|open_file| open_file.get_lock_session());
+        if changes.size.is_some() {
+            self.check_lost_locks(file)?;
+        }
         self.complete_attributes(
             self.context.change_attributes(user, file, changes, has_write_handle, lock_session).await?,
         )
         .await
+    }
+
+    /// A truncate by path has no handle that tells whether its caller relies on a lost lock, so any may.
+    pub(crate) fn check_lost_locks(&self, file: FileId) -> Result<()> {
+        let Some(file) = self.context.sessions.layout_locks.lock().get_file(file) else { return Ok(()) };
+        let epochs: Vec<_> = file.locking_handles.lock().values().copied().collect();
+        epochs.into_iter().try_for_each(|epoch| file.check_locks(epoch).map(drop))
     }
 
     /// `mask` has the bits of `access(2)`: 4 read, 2 write, 1 execute.

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, WeakShared, join_all};
 use parking_lot::Mutex;
 use stripefs_layout::{BootTime, FileId};
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, oneshot};
 
 use crate::context::Context;
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -29,6 +30,7 @@ enum End {
 #[derive(Default)]
 pub(crate) struct PendingChanges {
     dropped: Mutex<DroppedChanges>,
+    irrevocable: Mutex<IrrevocableChanges>,
     /// The number of [`Attempts`] values.
     running_count: AtomicUsize,
     /// The latest expiry of any attempt, as a [`BootTime`].
@@ -38,14 +40,31 @@ pub(crate) struct PendingChanges {
 #[derive(Default)]
 struct DroppedChanges {
     next_number: u64,
-    /// Each change and its file, in the order of the drops.
-    changes: BTreeMap<u64, (Option<FileId>, End)>,
+    /// In the order of the drops.
+    changes: BTreeMap<u64, (ChangeScope, End)>,
+}
+
+/// The changes that a close must complete, whether or not they are dropped.
+#[derive(Default)]
+struct IrrevocableChanges {
+    is_closing: bool,
+    changes: Vec<WeakShared<BoxFuture<'static, ()>>>,
+}
+
+/// What a change can affect, and so which unlocks wait for it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ChangeScope {
+    Content(FileId),
+    /// Any file, because only the leader knows which one has a name.
+    Namespace,
+    /// Nothing that a file lock protects.
+    Other,
 }
 
 /// The attempts of one change. Each carries a deadline, after which its server refuses it.
 pub(crate) struct Attempts<'a> {
     context: &'a Context,
-    file: Option<FileId>,
+    scope: ChangeScope,
     /// The latest expiry of the attempts that ended without a definite answer.
     ambiguous_until: BootTime,
     /// The expiry of the attempt in flight.
@@ -53,11 +72,13 @@ pub(crate) struct Attempts<'a> {
 }
 
 impl<'a> Attempts<'a> {
-    pub(crate) fn new(context: &'a Context, file: Option<FileId>) -> Self {
+    pub(crate) fn new(context: &'a Context, scope: ChangeScope) -> Self {
         context.pending_changes.running_count.fetch_add(1, Ordering::SeqCst);
-        file.inspect(|&file| context.cache.begin_mutation(file));
+        if let ChangeScope::Content(file) = scope {
+            context.cache.begin_mutation(file);
+        }
         let (ambiguous_until, current_expiry) = Default::default();
-        Self { context, file, ambiguous_until, current_expiry }
+        Self { context, scope, ambiguous_until, current_expiry }
     }
 
     /// Must precede the sending of an attempt, or of its extension, that is refused after the local time `expiry`.
@@ -91,9 +112,9 @@ impl Drop for Attempts<'_> {
     fn drop(&mut self) {
         self.end_attempt(true);
         if self.ambiguous_until != BootTime::default() {
-            self.context.record_dropped_change(self.file, End::Expiry(self.ambiguous_until));
+            self.context.record_dropped_change(self.scope, End::Expiry(self.ambiguous_until));
         }
-        if let Some(file) = self.file {
+        if let ChangeScope::Content(file) = self.scope {
             self.context
                 .cache
                 .end_mutation(file, self.ambiguous_until.max(self.context.runtime.get_boot_time()));
@@ -114,7 +135,8 @@ impl<T: Send + 'static> Drop for IrrevocableChange<'_, T> {
         // A future that has panicked must not be polled again.
         let Some(change) = self.change.take().filter(|_| !std::thread::panicking()) else { return };
         let completion = Arc::new(SetOnce::new());
-        self.context.record_dropped_change(Some(self.file), End::Completion(completion.clone()));
+        self.context
+            .record_dropped_change(ChangeScope::Content(self.file), End::Completion(completion.clone()));
         self.context.runtime.spawn(async move {
             change.await;
             _ = completion.set(());
@@ -166,7 +188,7 @@ impl Context {
         }
     }
 
-    fn record_dropped_change(&self, file: Option<FileId>, end: End) {
+    fn record_dropped_change(&self, scope: ChangeScope, end: End) {
         let mut dropped = self.pending_changes.dropped.lock();
         let now = self.runtime.get_boot_time();
         dropped.changes.retain(|_, (_, end)| match end {
@@ -175,7 +197,7 @@ impl Context {
         });
         let number = dropped.next_number;
         dropped.next_number += 1;
-        dropped.changes.insert(number, (file, end));
+        dropped.changes.insert(number, (scope, end));
     }
 
     /// Runs `change` of `file` to its end, even if the result is dropped.
@@ -188,6 +210,36 @@ impl Context {
         let result = guard.change.insert(Box::pin(change)).await;
         guard.change = None;
         result
+    }
+
+    /// Like [`Self::run_to_completion`], and a close of the client does not end `change` either.
+    pub(crate) async fn run_irrevocable_change<T: Send + 'static>(
+        &self,
+        file: FileId,
+        change: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let (sender, mut receiver) = oneshot::channel();
+        let change = change.map(|result| drop(sender.send(result))).boxed().shared();
+        {
+            let IrrevocableChanges { is_closing, changes } = &mut *self.pending_changes.irrevocable.lock();
+            if *is_closing {
+                return Err(Error::Closed);
+            }
+            changes.retain(|change| change.upgrade().is_some());
+            changes.extend(change.downgrade());
+        }
+        self.run_to_completion(file, change).await;
+        receiver.try_recv().unwrap_or(Err(Error::Closed))
+    }
+
+    /// Refuses further irrevocable changes, and polls the others to their end, since their callers may not.
+    pub(crate) async fn complete_irrevocable_changes(&self) {
+        let changes: Vec<_> = {
+            let mut irrevocable = self.pending_changes.irrevocable.lock();
+            irrevocable.is_closing = true;
+            irrevocable.changes.iter().filter_map(WeakShared::upgrade).collect()
+        };
+        join_all(changes).await;
     }
 
     /// Waits until no change of this closed client can take effect.
@@ -208,7 +260,9 @@ impl Context {
         file: Option<FileId>,
     ) {
         let ends: Vec<_> = (self.pending_changes.dropped.lock().changes.range(numbers))
-            .filter(|(_, (changed_file, _))| file.is_none() || *changed_file == file)
+            .filter(|(_, (scope, _))| {
+                file.is_none_or(|file| [ChangeScope::Content(file), ChangeScope::Namespace].contains(scope))
+            })
             .map(|(_, (_, end))| end.clone())
             .collect();
         for end in ends {

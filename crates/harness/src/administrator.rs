@@ -97,7 +97,10 @@ impl Administrator {
         self.call(GetStatus)
     }
 
-    fn wait_for_status(&self, find_problem: fn(&ClusterStatus) -> Option<String>) -> Result<ClusterStatus> {
+    fn wait_for_status(
+        &self,
+        find_problem: impl Fn(&ClusterStatus) -> Option<String>,
+    ) -> Result<ClusterStatus> {
         let deadline = Instant::now() + HEALING_TIMEOUT;
         loop {
             let problem = match self.get_status().map(|status| (find_problem(&status), status)) {
@@ -162,7 +165,12 @@ impl Administrator {
         println!("fsck {}", self.check_consistency()?);
         let directory = mount_point.join(ROOT_DIRECTORY_NAME);
         fs::remove_dir_all(&directory).with_context(|| format!("cannot remove {directory:?}"))?;
-        self.wait_for_status(find_leak).context("space was leaked")?;
+        let release_and_find_leak = |status: &ClusterStatus| {
+            // The open files of a killed mount would otherwise stay for a day.
+            _ = self.block_on(self.requests.evict_retained_sessions());
+            find_leak(status)
+        };
+        self.wait_for_status(release_and_find_leak).context("space was leaked")?;
         println!("no replica remains after the removal of all files");
         Ok(())
     }

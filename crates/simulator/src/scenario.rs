@@ -304,6 +304,8 @@ impl Scenario {
         let convergence = async {
             while let Err(current_reason) = check_convergence(&self.workload, &self.client).await {
                 reason = current_reason;
+                // The open files of a crashed client would otherwise stay for a day.
+                _ = self.client.get_administration().evict_retained_sessions().await;
                 self.cluster.executor.sleep(POLL_INTERVAL).await;
             }
         };

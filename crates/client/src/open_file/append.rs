@@ -161,7 +161,7 @@ impl OpenFile {
             }
             result
         };
-        self.context.run_to_completion(self.id, append).await
+        self.context.run_irrevocable_change(self.id, append).await
     }
 
     /// Returns a layout and a size that the file had in it. If the layout is writable there, no overflow from

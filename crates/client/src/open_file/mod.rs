@@ -89,6 +89,8 @@ pub(crate) struct OpenFile {
     restores: Rounds<(), Error>,
     snapshots: Rounds<Arc<Snapshot>, Error>,
     locks: Mutex<LockTable>,
+    /// The epoch of each open handle through which a lock was taken, by the handle's number.
+    pub(crate) locking_handles: Mutex<std::collections::BTreeMap<u64, LockEpoch>>,
     /// One for each mutation of a predecessor whose call has not ended.
     recovered_numbers: Arc<InFlightNumbers>,
     lease_requests: Mutex<LeaseRequests>,
@@ -123,6 +125,7 @@ impl OpenFile {
             restores: Rounds::default(),
             snapshots: Rounds::default(),
             locks: Mutex::default(),
+            locking_handles: Mutex::default(),
             recovered_numbers: Arc::default(),
             lease_requests: Mutex::default(),
             strided_readers: Arc::default(),

@@ -19,7 +19,7 @@ use super::publish::ReachedSize;
 use super::{LockEpoch, OpenFile};
 use crate::handover::MutationStep;
 use crate::numbers::InFlightNumber;
-use crate::pending_changes::Attempts;
+use crate::pending_changes::{Attempts, ChangeScope};
 use crate::retry::Retry;
 use crate::{Error, Result, WaitPolicy};
 
@@ -106,7 +106,7 @@ impl OpenFile {
         mut step: MutationStep,
         mut coded_write: CodedWrite,
     ) -> Result<Outcome> {
-        let mut attempts = Attempts::new(&self.context, Some(self.id));
+        let mut attempts = Attempts::new(&self.context, ChangeScope::Content(self.id));
         let (id, _in_flight) = if let Some(record) = step.get_record() {
             if let Some(offset) = record.applied_offset {
                 return Ok(self.recover_applied_mutation(&mutation, offset));

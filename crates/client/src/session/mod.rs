@@ -32,18 +32,21 @@ pub(crate) struct Session {
     /// The [`BootTime`] before which the metadata service cannot have expired the session.
     lease_end: AtomicU64,
     has_ended: AtomicBool,
+    /// A leader has accepted a list of all layout locks.
+    has_asserted_locks: AtomicBool,
 }
 
 impl Session {
     pub(crate) fn new(id: SessionId, send_time: BootTime) -> Self {
-        let session = Self { id, lease_end: AtomicU64::new(0), has_ended: AtomicBool::new(false) };
+        let session = Self::recover(id, BootTime::default());
         session.extend_lease(send_time);
         session
     }
 
     /// Returns a session that a predecessor has opened.
     pub(crate) fn recover(id: SessionId, lease_end: BootTime) -> Self {
-        Self { id, lease_end: AtomicU64::new(lease_end.0), has_ended: AtomicBool::new(false) }
+        let (has_ended, has_asserted_locks) = Default::default();
+        Self { id, lease_end: AtomicU64::new(lease_end.0), has_ended, has_asserted_locks }
     }
 
     /// `send_time` is when the answered request was sent, because its reply may have been delayed.
@@ -159,15 +162,21 @@ impl Context {
     }
 
     pub(crate) async fn close_session(&self) -> Result<()> {
+        self.complete_irrevocable_changes().await;
         self.is_closed.store(true, Ordering::SeqCst);
         self.cache.release_retained_opens(BootTime(u64::MAX));
-        let session = self.sessions.get_current().inspect(|session| session.mark_ended());
+        let session = self.sessions.current.lock().take().inspect(|session| session.mark_ended());
         // The next holder of the session's locks must not be overwritten.
         self.wait_for_all_changes().await;
         let Some(session) = session else { return Ok(()) };
+        self.send_close(&session).await
+    }
+
+    /// The leader keeps the open files of an expired session until this request.
+    async fn send_close(&self, session: &Session) -> Result<()> {
         let result =
             self.call_metadata_once(CloseSession { session: session.id }, Some(UNREACHABLE_TIMEOUT)).await;
-        if detect_expiry(&session, &result) { Ok(()) } else { result }
+        if detect_expiry(session, &result) { Ok(()) } else { result }
     }
 
     /// Boxed, because this task and [`Self::get_session`] start each other.
@@ -186,6 +195,15 @@ impl Context {
                 && self.get_session().await.is_err()
             {
                 self.runtime.sleep(UNREACHABLE_TIMEOUT).await;
+            }
+            while self.check_open().is_ok() {
+                let successor = self.sessions.get_current();
+                if self.sessions.layout_locks.lock().is_empty()
+                    || successor.is_some_and(|session| session.has_asserted_locks.load(Ordering::SeqCst))
+                {
+                    return drop(self.send_close(&session).await);
+                }
+                self.runtime.sleep(RENEWAL_DELAY).await;
             }
         })
     }
@@ -225,6 +243,7 @@ impl Context {
                     // The acknowledgement tells a new leader that it need not wait for this client's leases.
                     renewal.id.inspect(|id| self.cache.record_leader_term(id.leader_term));
                     acknowledged = renewal.id;
+                    session.has_asserted_locks.fetch_or(renewal.id.is_some(), Ordering::SeqCst);
                     self.sessions.record_quota_revision(renewal.quota_revision);
                     self.apply_page_renewal(&renewal, send_time);
                     let revoked_files = self.sessions.layout_locks.lock().apply_renewal(&renewal);

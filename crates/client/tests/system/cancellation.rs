@@ -118,11 +118,7 @@ async fn a_cancelled_truncate_erases_no_later_write() {
     let (client, file, link, other) = open_twice(&cluster).await;
     let mut faults = vec![Fault::Delay(SLOW_LINK_DELAY)];
     link.set_interceptor(move |request| {
-        let is_truncate = matches!(
-            request,
-            Request::Metadata(MetadataRequest::Namespace(NamespaceRequest::SetAttributes(_)))
-        );
-        faults.pop_if(|_| is_truncate).unwrap_or(Fault::None)
+        faults.pop_if(|_| is_attribute_change(request)).unwrap_or(Fault::None)
     });
     assert_eq!(client.run_until_cancelled(file.set_size(0), sleep_seconds(1)).await, None);
     assert_next_write_survives(&other).await;
@@ -170,4 +166,85 @@ async fn a_cancellation_waits_for_the_deadline_of_a_metadata_change() {
     let removal = client.remove_directory(ROOT, FileId::ROOT, b"directory");
     assert_eq!(client.run_until_cancelled(removal, sleep_seconds(1)).await, None);
     assert_eq!(other.stat_path(ROOT, "/directory").await, Err(FileError::NotFound.into()));
+}
+
+fn is_attribute_change(request: &Request) -> bool {
+    matches!(request, Request::Metadata(MetadataRequest::Namespace(NamespaceRequest::SetAttributes(_))))
+}
+
+/// Cuts the link for `duration` as a change of attributes is sent. The network delivers that request after `delay`.
+fn cut_link_at_attribute_change(link: &Link, duration: Duration, delay: Duration) {
+    let mut cut_time = None::<Instant>;
+    link.set_interceptor(move |request| match cut_time {
+        None if is_attribute_change(request) => {
+            cut_time = Some(Instant::now());
+            Fault::LoseReply(delay)
+        }
+        Some(time) if time.elapsed() < duration => Fault::Refuse,
+        _ => Fault::None,
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_truncate_of_a_dead_client_expires_in_the_network() {
+    let cluster = Cluster::start().await;
+    let (_client, file, link, other) = open_twice(&cluster).await;
+    cut_link_at_attribute_change(&link, Duration::MAX, SLOW_LINK_DELAY);
+    assert!(timeout(Duration::from_millis(4500), file.set_size(0)).await.is_err());
+    assert_next_write_survives(&other).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn closing_the_client_completes_a_truncate_that_was_sent() {
+    for drops_truncate in [true, false] {
+        let cluster = Cluster::start().await;
+        let (client, file, link, other) = open_twice(&cluster).await;
+        cut_link_at_attribute_change(&link, Duration::from_secs(2), Duration::from_secs(3));
+        let mut truncate = Box::pin(file.set_size(0));
+        assert!(timeout(Duration::from_millis(100), &mut truncate).await.is_err());
+        let _unpolled_truncate = (!drops_truncate).then_some(truncate);
+        client.close().await.unwrap();
+        assert_eq!(other.get_size().await, Ok(0));
+        assert_next_write_survives(&other).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn closing_the_client_completes_an_append_across_stripe_units() {
+    for drops_append in [true, false] {
+        let cluster = Cluster::start().await;
+        let (client, file, _, other) = open_twice(&cluster).await;
+        let mut append = Box::pin(file.append_data(create_data(2, 32 * UNIT)));
+        tokio::select! {
+            _ = &mut append => panic!("the append ended before its first part was visible"),
+            () = async { while other.get_size().await == Ok(10) {} } => {}
+        }
+        let unpolled_append = (!drops_append).then_some(append);
+        client.close().await.unwrap();
+        assert_eq!(read_runs(&other).await, [(1, 10), (2, 32 * UNIT)]);
+        if let Some(append) = unpolled_append {
+            assert_eq!(append.await, Ok(10));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unlock_waits_for_a_dropped_change_of_mode() {
+    let cluster = Cluster::start().await;
+    let (client, file, link, other) = open_twice(&cluster).await;
+    let build_changes = |mode| AttributeChanges { mode: Some(mode), ..Default::default() };
+    file.set_lock(create_lock_request(LockKind::Exclusive)).await.unwrap();
+    link.set_interceptor(|request| match request {
+        Request::Metadata(MetadataRequest::Namespace(_)) => Fault::Delay(Duration::from_secs(2)),
+        _ => Fault::None,
+    });
+    // Without an older request in flight, the unlock's watermark would make the leader refuse the change.
+    let mut older_change = Box::pin(client.remove_directory(ROOT, FileId::ROOT, b"directory"));
+    assert!(timeout(Duration::from_millis(100), &mut older_change).await.is_err());
+    let change = file.set_attributes(ROOT, build_changes(0o666));
+    assert!(timeout(Duration::from_millis(100), change).await.is_err());
+    file.set_lock(create_lock_request(LockKind::Unlock)).await.unwrap();
+    other.set_attributes(ROOT, build_changes(0o600)).await.unwrap();
+    sleep(SLOW_LINK_DELAY).await;
+    assert_eq!(other.get_attributes().await.unwrap().mode, 0o600);
 }

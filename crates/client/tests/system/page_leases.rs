@@ -269,8 +269,10 @@ async fn a_new_session_does_not_revive_the_lease_of_a_deleted_file() {
     let (writer, _) = cluster.start_client(WaitPolicy::Forever);
     open_striped(&writer, 3).await.write_at(0, create_data(1, 10)).await.unwrap();
     writer.remove_path(ROOT, "/file").await.unwrap();
-    // The expiry of the mount's session permits the deletion.
-    sleep_seconds(60).await;
+    // The expiry of the mount's session, and then its eviction, permit the deletion.
+    sleep_seconds(55).await;
+    writer.get_administration().evict_retained_sessions().await.unwrap();
+    sleep_seconds(5).await;
     mount.link.clear_interceptor();
     sleep_seconds(10).await;
     let result = mount.lease.get_size().await;

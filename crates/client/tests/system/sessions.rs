@@ -127,6 +127,49 @@ async fn an_open_file_without_locks_survives_an_expiry_and_an_unlink() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_truncate_by_path_fails_until_the_handle_of_a_lost_lock_is_closed() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Forever);
+    let (holder, (successor, _)) = (open_striped(&client, 3).await, cluster.open_file().await);
+    let _handle_without_locks = open_striped(&client, 3).await;
+    holder.set_lock(create_lock(LockKind::Exclusive)).await.unwrap();
+    link.set_interceptor(refuse_metadata);
+    successor.wait_for_lock(create_lock(LockKind::Exclusive), pending()).await.unwrap();
+    successor.write_at(0, create_data(2, 10)).await.unwrap();
+    link.clear_interceptor();
+    sleep_seconds(5).await;
+
+    let (file, changes) = (holder.get_id(), AttributeChanges { size: Some(0), ..Default::default() });
+    let options = OpenOptions { truncates: true, ..OpenOptions::for_creating(0o644) };
+    assert_eq!(client.set_attributes(ROOT, file, changes.clone(), false).await, Err(Error::LockLost(file)));
+    assert_eq!(client.open_path(ROOT, "/file", &options).await.err(), Some(Error::LockLost(file)));
+    assert_eq!(read_runs(&successor).await, [(2, 10)]);
+    holder.close().await.unwrap();
+    assert_eq!(client.set_attributes(ROOT, file, changes, false).await.unwrap().size, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_file_survives_an_unlink_before_or_after_its_session_expires() {
+    for unlink_seconds in [0, 60] {
+        let cluster = Cluster::start().await;
+        let (file, link) = cluster.open_file().await;
+        let (other, _) = cluster.start_client(WaitPolicy::Timeout);
+        file.write_at(0, create_data(1, 10)).await.unwrap();
+        link.set_interceptor(refuse_metadata);
+        sleep_seconds(unlink_seconds).await;
+        other.remove_path(ROOT, "/file").await.unwrap();
+        sleep_seconds(60).await;
+        link.clear_interceptor();
+        sleep_seconds(15).await;
+        assert_eq!(read_runs(&file).await, [(1, 10)]);
+
+        file.close().await.unwrap();
+        sleep_seconds(5).await;
+        assert_eq!(other.get_attributes(file.get_id()).await, Err(FileError::StaleHandle.into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_idle_client_lets_a_migration_free_the_old_replicas() {
     let cluster = Cluster::start().await;
     let (client, _) = cluster.start_client(WaitPolicy::Timeout);

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use tokio::sync::watch;
 
+use super::disk_waits::DiskWaits;
 use crate::StoreError;
 
 /// Covers the log, the state and openraft's encodings.
@@ -17,6 +18,7 @@ pub(super) struct Directory {
     pub(super) path: PathBuf,
     /// The first error that stopped the replica.
     pub(super) failure: watch::Sender<Option<StoreError>>,
+    pub(super) waits: DiskWaits,
     lock: File,
 }
 
@@ -53,7 +55,12 @@ impl Directory {
             }
             Err(error) => return Err(error),
         }
-        Ok(Arc::new(Self { path: path.to_owned(), failure: watch::Sender::new(None), lock }))
+        Ok(Arc::new(Self {
+            path: path.to_owned(),
+            failure: watch::Sender::new(None),
+            waits: DiskWaits::default(),
+            lock,
+        }))
     }
 
     pub(super) fn check_failure(&self) -> Result<(), StoreError> {

@@ -21,7 +21,8 @@ const QUORUM_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Replaces `QUORUM_TIMEOUT` for a new leader, whose followers must first flush its vote.
 const FIRST_QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
 /// A leader resigns when its own log lacks an entry that a quorum of its followers has had for this long. They
-/// commit without it, but each query that misses its cache would wait for its disk.
+/// commit without it, but each query that misses its cache would wait for its disk. It also resigns when one query
+/// or command has waited this long for its disk.
 const OWN_DISK_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Further proposals wait with their callers, and are withdrawn if those are dropped.
@@ -50,6 +51,12 @@ pub(super) fn get_own_leader_id(metrics: &Metrics) -> Option<LeaderId> {
 pub(super) fn is_reachable(metrics: &Metrics, node_id: NodeId) -> bool {
     let last_reply = metrics.heartbeat.as_ref().and_then(|times| *times.get(&node_id)?);
     node_id == metrics.id || last_reply.is_some_and(|time| time.elapsed() < QUORUM_TIMEOUT)
+}
+
+/// Returns whether a quorum would answer without the leader.
+fn has_follower_quorum(metrics: &Metrics) -> bool {
+    let voters = || metrics.membership_config.voter_ids();
+    voters().filter(|id| *id != metrics.id && is_reachable(metrics, *id)).count() > voters().count() / 2
 }
 
 /// Returns the number of the leader's entries that `node_id` has flushed.
@@ -142,6 +149,11 @@ impl Replica {
                     .filter(|(count, _)| *count > own_count);
                 if awaited_flush.is_some_and(|(_, time)| time.elapsed() >= OWN_DISK_TIMEOUT) {
                     return "its disk lags behind the followers'";
+                }
+                if self.node.storage.directory.waits.measure_longest_wait() >= OWN_DISK_TIMEOUT
+                    && has_follower_quorum(&metrics)
+                {
+                    return "its disk does not answer";
                 }
             }
             sleep(POLL_INTERVAL).await;

@@ -1,7 +1,9 @@
 //! The production [`crate::ReplicatedStore`], on openraft.
 
 mod addresses;
+mod compaction;
 mod directory;
+mod disk_waits;
 mod leadership;
 mod log;
 mod membership;

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::{BoxFuture, ready};
 use futures::stream::{BoxStream, Stream, StreamExt};
@@ -12,12 +13,14 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
-use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use openraft::{LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use stripefs_rpc::Lane;
+use tokio::sync::Notify;
 
+use super::compaction::COMPACTION_SIZE;
 use super::message::{RaftRequest, Refusal, Request};
-use super::node::Node;
+use super::node::{Node, Storage};
 use super::state::{Checkpoint, SnapshotData};
 use super::{NodeId, Types, Vote};
 
@@ -35,6 +38,12 @@ impl RaftNetworkFactory<Types> for Network {
     async fn new_client(&mut self, target: NodeId, address: &SocketAddr) -> Connection {
         Connection { node: self.0.clone(), target, address: *address }
     }
+}
+
+#[derive(Default)]
+struct TransferProgress {
+    sent_size: AtomicUsize,
+    chunk_sent: Notify,
 }
 
 pub(super) struct Connection {
@@ -62,15 +71,25 @@ impl Connection {
         }
     }
 
+    /// Keeps the entries that the receiver of a snapshot is about to need, from its first answer until the log is much
+    /// larger than what it has received.
+    async fn delay_compaction(&self, progress: &TransferProgress) -> ! {
+        let Storage { log, state, .. } = &self.node.storage;
+        progress.chunk_sent.notified().await;
+        let transfer_token = state.transfer_token.clone();
+        log.wait_for_growth(0, || 4 * COMPACTION_SIZE + progress.sent_size.load(Relaxed)).await;
+        drop(transfer_token);
+        std::future::pending().await
+    }
+
     async fn send_snapshot(
         &self,
         vote: Vote,
         checkpoint: Arc<Checkpoint>,
+        progress: &TransferProgress,
     ) -> Result<SnapshotResponse<Types>, Refusal> {
         let transfer_id = rand::random();
         let create_request = |index, chunk| RaftRequest::Snapshot { vote, transfer_id, index, chunk };
-        // Only a target that answers may delay log compaction.
-        let mut transfer_token = None;
         let (mut index, mut chunks) = (0, checkpoint.start_reading());
         loop {
             let chunk = chunks
@@ -80,8 +99,10 @@ impl Connection {
             let Some(chunk) = chunk.map_err(Refusal::from_cause)? else {
                 return self.call_target(Lane::Background, create_request(index, None)).await;
             };
+            let size = chunk.1.data.len();
             self.call_target::<()>(Lane::Background, create_request(index, Some(chunk))).await?;
-            transfer_token.get_or_insert_with(|| self.node.storage.state.transfer_token.clone());
+            progress.sent_size.fetch_add(size, Relaxed);
+            progress.chunk_sent.notify_one();
             index += 1;
         }
     }
@@ -96,7 +117,15 @@ impl RaftNetworkV2<Types> for Connection {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let lane = if request.entries.is_empty() { Lane::Control } else { Lane::Data(0) };
-        let result: StreamAppendResult<Types> = self.call_target(lane, RaftRequest::Append(request)).await?;
+        let log = &self.node.storage.log;
+        let result: StreamAppendResult<Types> = tokio::select! {
+            biased;
+            result = self.call_target(lane, RaftRequest::Append(request)) => result?,
+            // openraft purges no entry that an unanswered request is followed by.
+            () = log.wait_for_growth(log.get_last_log_id().next_index(), || COMPACTION_SIZE) => {
+                return Err(Refusal::from_cause("the log has outgrown an unanswered request").into());
+            }
+        };
         Ok(result.map_err(Into::into))
     }
 
@@ -156,9 +185,11 @@ impl RaftNetworkV2<Types> for Connection {
         let SnapshotData::Local(checkpoint) = snapshot.snapshot else {
             return Err(convert_error(Refusal::from_cause("the snapshot is not installed")));
         };
+        let progress = TransferProgress::default();
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            result = self.send_snapshot(vote, checkpoint) => result.map_err(convert_error),
+            never = self.delay_compaction(&progress) => never,
+            result = self.send_snapshot(vote, checkpoint, &progress) => result.map_err(convert_error),
         }
     }
 }

@@ -105,6 +105,7 @@ impl Replica {
         let raft = self.raft.get_or_init(|| raft);
         tokio::select! {
             never = self.run_terms(raft) => never,
+            never = log.run_compactions(raft) => never,
             never = self.expire_transfers() => never,
             Err(error) = self.refresh_probe(raft, options) => Err(error),
             error = wait_for_fatal_error(raft) => Err(error),

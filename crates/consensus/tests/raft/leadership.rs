@@ -131,26 +131,80 @@ async fn only_raft_frames_from_servers_bypass_the_inner_service() {
     }
 }
 
-/// Makes each `open` of `path` block until the result is dropped.
-fn block_opens(path: &Path) -> File {
-    let file = File::create(path).unwrap();
+/// Makes each `open` of `path` block until the result is dropped. Returns `None` if the file is open.
+fn block_opens(path: &Path) -> Option<File> {
+    let file = File::options().append(true).create(true).open(path).unwrap();
     // Without an owner, the kernel sends no signal when the lease is contended.
-    for (command, argument) in [(libc::F_SETLEASE, libc::F_WRLCK), (libc::F_SETOWN, 0)] {
-        // SAFETY: both commands take an integer, and the descriptor is open.
-        assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), command, argument) }, 0);
-    }
-    file
+    let commands = [(libc::F_SETLEASE, libc::F_WRLCK), (libc::F_SETOWN, 0)];
+    // SAFETY: both commands take an integer, and the descriptor is open.
+    let run_command =
+        |(command, argument): (i32, i32)| unsafe { libc::fcntl(file.as_raw_fd(), command, argument) } == 0;
+    commands.into_iter().all(run_command).then_some(file)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leader_whose_disk_hangs_resigns() {
     let cluster = Cluster::start(3).await;
     let leader = cluster.wait_for_leader().await;
-    let _lease = block_opens(&cluster.get_directory(leader).join("log/000000000001"));
+    let _lease = block_opens(&cluster.get_directory(leader).join("log/000000000001")).unwrap();
     // More than the first log file holds. The followers commit the rest.
     for _ in 0..20 {
         drop(cluster.stores[&leader].propose_command(vec![b'x'; 1 << 20]).await);
     }
     wait_until("another replica leads", || cluster.find_leader().filter(|index| *index != leader)).await;
     cluster.commit_command("key=a").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_resigns_when_a_command_or_a_query_hangs_in_a_read() {
+    for is_query in [false, true] {
+        let mut cluster = Cluster::format(3).await;
+        cluster.options.snapshot_entry_count = 4;
+        cluster.start_replicas(0..3).await;
+        let list_tables = |cluster: &Cluster, index| {
+            let entries = std::fs::read_dir(cluster.get_directory(index).join("state/0/tables")).unwrap();
+            entries.map(|entry| entry.unwrap().path()).collect::<Vec<_>>()
+        };
+        // A start opens only the newest table, and this row is in the oldest.
+        cluster.commit_command("old=a").await;
+        while (0..3).any(|index| list_tables(&cluster, index).len() < 2) {
+            cluster.commit_command("recent=a").await;
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+        cluster.crash_replicas(0..3).await;
+        cluster.options.snapshot_entry_count = 10_000;
+        cluster.start_replicas(0..3).await;
+        let leader = cluster.wait_for_leader().await;
+        let leases: Vec<_> =
+            list_tables(&cluster, leader).iter().filter_map(|path| block_opens(path)).collect();
+        assert!(!leases.is_empty());
+
+        let store = cluster.stores[&leader].clone();
+        if is_query {
+            tokio::task::spawn_blocking(move || store.get_view().get_value(b"old"));
+        } else {
+            tokio::spawn(store.propose_command("old=b".into()));
+        }
+        wait_until("another replica leads", || cluster.find_leader().filter(|index| *index != leader)).await;
+        cluster.commit_command("key=a").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_log_is_bounded_in_bytes_although_a_follower_hangs() {
+    let cluster = Cluster::start(3).await;
+    let [leader, follower, hung_follower] = cluster.wait_for_roles().await;
+    let _lease = block_opens(&cluster.get_directory(hung_follower).join("log/000000000001")).unwrap();
+    for _ in 0..256 {
+        // A busy machine can cause an election.
+        while cluster.stores[&cluster.wait_for_leader().await]
+            .propose_command(vec![b'x'; 1 << 20])
+            .await
+            .is_err()
+        {}
+    }
+    for index in [leader, follower] {
+        let count_segments = || std::fs::read_dir(cluster.get_directory(index).join("log")).unwrap().count();
+        wait_until("the log has at most 10 files of 16 MiB", || (count_segments() <= 10).then_some(())).await;
+    }
 }

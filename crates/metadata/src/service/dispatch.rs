@@ -212,7 +212,7 @@ impl Leader {
                 encode_response::<RenewSession>(self.renew_session(request).await?)
             }
             Request::CloseSession(request) => {
-                encode_response::<CloseSession>(self.close_session(request).await?)
+                encode_response::<CloseSession>(self.close_session(credential_name, request).await?)
             }
             Request::SetFileLock(request) => {
                 encode_response::<SetFileLock>(self.set_file_lock(request).await?)

@@ -28,7 +28,7 @@ use super::removed_files::RemovedFiles;
 use super::shared_sizes::SharedSizes;
 use crate::failure::{Failure, Result};
 use crate::session::{LockWaiters, ReportTable, SessionTable};
-use crate::state::tables::{INODES, SESSIONS};
+use crate::state::tables::{INODES, RETAINED_FILES, SESSIONS};
 use crate::state::{Change, Command, Reply, check_schema};
 
 const LAZY_CONFIRMATION_MILLISECONDS: u64 = 25;
@@ -126,7 +126,11 @@ impl Leader {
         let initial_revoked_names = runtime.run_blocking(move || list_revoked_names(&*view)).await?;
         let view = store.get_view();
         let has_limits = runtime.run_blocking(move || crate::quota::has_limits(&*view)).await?;
-        let table = SessionTable::new(term, rows, runtime.get_boot_time());
+        let view = store.get_view();
+        let retentions =
+            runtime.run_blocking(move || RETAINED_FILES.scan_rows(&*view, &(), None, usize::MAX)).await?;
+        let mut table = SessionTable::new(term, rows, runtime.get_boot_time());
+        retentions.into_iter().for_each(|(session, files)| table.set_retained_files(session, Some(files)));
         let leases = Arc::new(Leases::new(term, options, runtime.get_boot_time()));
         let sessions = Arc::new(SharedSessions {
             runtime: runtime.clone(),

@@ -85,6 +85,9 @@ impl Conflicts {
             | Change::RecordStoredBytes(_)
             // An orphan gets no lease.
             | Change::DeleteOrphans(_)
+            | Change::RetainFiles(_)
+            | Change::ReleaseFiles(_)
+            | Change::SweepRetentions
             | Change::SweepClients { .. } => return None,
         };
         let files = file.into_iter().chain(names.iter().map(|(parent, _)| *parent)).collect();

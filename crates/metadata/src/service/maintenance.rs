@@ -13,7 +13,7 @@ use crate::state::Change;
 use crate::state::tables::ORPHANS;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
-const SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
+pub(super) const SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
 const ORPHAN_PAGE_SIZE: usize = 4096;
 const DELETION_BATCH_SIZE: usize = 256;
 
@@ -59,6 +59,7 @@ impl Leader {
                 self.commit_change::<()>(Change::RecordSilences(silences.clone())).await?;
                 self.with_sessions(|table| table.end_silence_record(&silences));
             }
+            self.update_retentions(&sessions).await?;
             try_join_all(sessions.into_iter().map(|session| self.end_session(session))).await
         };
         loop {
@@ -78,7 +79,9 @@ impl Leader {
             let page = self.retry_until_success("orphan scan", read_page).await;
             let Some(&(last_file, ())) = page.last() else { return };
             after = Some(last_file);
-            self.with_sessions(|table| page.into_iter().for_each(|(file, ())| table.locks.add_orphan(file)));
+            self.with_sessions(|table| {
+                page.into_iter().for_each(|(file, ())| table.add_inherited_orphan(file))
+            });
         }
     }
 
@@ -111,6 +114,7 @@ impl Leader {
         loop {
             if after.is_none() {
                 self.runtime.sleep(SWEEP_INTERVAL).await;
+                self.retry_until_success("retention sweep", || self.sweep_retentions()).await;
             }
             after = self
                 .retry_until_success("client sweep", || self.commit_change(Change::SweepClients { after }))

@@ -20,6 +20,7 @@ mod quota_usage;
 mod quotas;
 mod relay;
 mod removed_files;
+mod retentions;
 mod sessions;
 mod shared_sizes;
 

@@ -71,6 +71,8 @@ impl Leader {
     }
 
     pub async fn list_clients(&self, ListClients { sessions }: ListClients) -> Result<Vec<ClientStatus>> {
+        let retained_clients =
+            if sessions.is_none() { self.list_retained_clients().await? } else { Vec::new() };
         let read = move |view: &dyn View| match sessions {
             None => Ok(SESSIONS.scan_rows(view, &(), None, usize::MAX)?),
             Some(sessions) => {
@@ -96,7 +98,7 @@ impl Leader {
                     locked_file_count,
                 })
             });
-            clients.collect()
+            clients.chain(retained_clients).collect()
         }))
     }
 
@@ -125,7 +127,8 @@ impl Leader {
     }
 
     /// Only stops the leases. The client may be cut off and still write under its current one, so the locks
-    /// remain for as long after the last lease as those of a session that expires.
+    /// remain for as long after the last lease as those of a session that expires. A session that has ended loses
+    /// its retained files.
     pub async fn evict_session(&self, EvictSession { session }: EvictSession) -> Result<()> {
         if let Some(client) =
             self.commit_change::<Option<ClientDescription>>(Change::EvictSession(session)).await?
@@ -136,6 +139,8 @@ impl Leader {
             if self.leases.defect == Some(LeaseDefect::SkipEvictionWait) {
                 self.end_session(session).await?;
             }
+        } else {
+            self.release_retentions(vec![session]).await?;
         }
         Ok(())
     }

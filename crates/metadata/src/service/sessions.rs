@@ -117,22 +117,27 @@ impl Leader {
         Ok(())
     }
 
-    pub async fn close_session(&self, CloseSession { session }: CloseSession) -> Result<()> {
-        match self.with_sessions(|table| table.check_session(session)) {
-            Ok(()) => self.end_session(session).await,
+    pub async fn close_session(
+        &self,
+        credential_name: &str,
+        CloseSession { session }: CloseSession,
+    ) -> Result<()> {
+        match self.with_sessions(|table| table.mark_closed(session).then(|| table.check_session(session))) {
+            Some(Ok(())) => self.end_session(session).await,
             // An expired session keeps its locks until its last write has timed out.
-            Err(_) => self.confirm_term().await,
+            Some(Err(_)) => self.confirm_term().await,
+            None => self.close_retention(credential_name, session).await,
         }
     }
 
     pub async fn end_session(&self, session: SessionId) -> Result<()> {
         let unlocked_files: Vec<FileId> = self.commit_change(Change::EndSession(session)).await?;
-        self.with_sessions(|table| table.remove_session(session));
+        let is_closed = self.with_sessions(|table| table.remove_session(session));
         self.leases.table.lock().remove_session(session);
         self.reports.lock().remove_session(session);
         for file in unlocked_files {
             self.wake_lock_waiters(file).await?;
         }
-        Ok(())
+        self.release_retentions(Vec::from_iter(is_closed.then_some(session))).await
     }
 }

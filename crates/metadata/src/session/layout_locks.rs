@@ -44,6 +44,8 @@ pub(crate) struct LayoutLockIndex {
     /// Each with the last request that could be its creator.
     orphan_candidates: Vec<(FileId, GrantId)>,
     locked_orphans: FxHashSet<FileId>,
+    /// The number of silent or ended sessions for which each file is retained.
+    retention_counts: FxHashMap<FileId, usize>,
     /// Orphans whose deletion is proposed. They take no new locks.
     deleted_orphans: FxHashSet<FileId>,
     files_without_writer: Vec<FileId>,
@@ -195,6 +197,18 @@ impl LayoutLockIndex {
         self.pending_creates.remove(&grant);
     }
 
+    pub(super) fn retain_file(&mut self, file: FileId) {
+        *self.retention_counts.entry(file).or_default() += 1;
+    }
+
+    pub(super) fn release_file(&mut self, file: FileId) {
+        if let Some(count @ 2..) = self.retention_counts.remove(&file) {
+            self.retention_counts.insert(file, count - 1);
+        } else if self.locked_orphans.remove(&file) {
+            self.add_orphan(file);
+        }
+    }
+
     pub fn add_orphan(&mut self, file: FileId) {
         self.orphan_candidates.push((file, self.last_grant));
     }
@@ -210,7 +224,7 @@ impl LayoutLockIndex {
                 break;
             }
             examined_count += 1;
-            if self.files.contains_key(&file) {
+            if self.files.contains_key(&file) || self.retention_counts.contains_key(&file) {
                 self.locked_orphans.insert(file);
             } else if self.deleted_orphans.insert(file) {
                 files.push(file);

@@ -2,6 +2,7 @@
 
 pub(crate) mod file_locks;
 mod replies;
+pub(crate) mod retentions;
 pub(crate) mod sessions;
 pub(crate) mod tables;
 
@@ -82,6 +83,9 @@ pub(crate) enum Change {
         after: FileId,
     },
     RecordStoredBytes(Vec<(FileId, u64)>),
+    RetainFiles(retentions::RetainFiles),
+    ReleaseFiles(SessionId),
+    SweepRetentions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +137,9 @@ impl Change {
             | Self::DeleteOrphans(_)
             | Self::CountQuotaUsage { .. }
             | Self::RecordStoredBytes(_)
+            | Self::RetainFiles(_)
+            | Self::ReleaseFiles(_)
+            | Self::SweepRetentions
             | Self::SweepClients { .. } => None,
         }
     }
@@ -251,6 +258,12 @@ fn apply_change(
         Change::DeleteOrphans(files) => encode_response(
             files.into_iter().try_for_each(|file| namespace::delete_orphan(transaction, file, now)),
         ),
+        Change::RetainFiles(request) => encode_response(retentions::retain_files(transaction, request)),
+        Change::ReleaseFiles(session) => {
+            retentions::release_files(transaction, session);
+            Ok(Bytes::new())
+        }
+        Change::SweepRetentions => encode_response(retentions::sweep_retentions(transaction)),
         Change::SweepClients { after } => encode_response(replies::sweep_clients(transaction, after)),
     }
 }

@@ -8,6 +8,7 @@ use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::FileLock;
 
 use super::replies::{ClientRecord, Reply};
+use super::retentions::RetentionRecord;
 use super::sessions::SessionRecord;
 use crate::namespace::{Inode, StoredEntry};
 use crate::quota::{Charge, QuotaRecord};
@@ -33,6 +34,9 @@ pub(crate) const SESSIONS: Table<SessionId, SessionRecord> = Table::new(10);
 pub(crate) const FILE_LOCKS: Table<FileId, Vec<FileLock>> = Table::new(11);
 pub(crate) const LOCKED_FILES: Table<(SessionId, FileId), ()> = Table::new(12);
 pub(crate) const CAPABILITY_KEY: Table<(), CapabilityKey> = Table::new(13);
+pub(crate) const RETENTIONS: Table<SessionId, RetentionRecord> = Table::new(16);
+/// Apart from `RETENTIONS`, whose rows each sweep rewrites.
+pub(crate) const RETAINED_FILES: Table<SessionId, Vec<FileId>> = Table::new(17);
 /// The number of subjects that have a limit. Usage is recorded once this row exists.
 pub(crate) const QUOTA_COUNT: Table<(), u64> = Table::new(20);
 /// Keyed by the kind and ID of the subject.

@@ -71,6 +71,27 @@ fn an_idle_client_loses_its_replies_and_later_its_watermark() {
 }
 
 #[test]
+fn a_retention_expires_a_day_after_its_session() {
+    let mut view = MemoryView::default();
+    let mut apply_change = |change| apply_in_term(&mut view, 1, change).unwrap();
+    apply_change(build_begin_term(1));
+    let request = OpenSession { client: ClientId(1), description: Default::default() };
+    let session =
+        decode_value(&apply_change(Change::OpenSession { request, credential_name: String::new() })).unwrap();
+    apply_change(Change::RetainFiles(retentions::RetainFiles {
+        session,
+        files: vec![FileId(7)],
+        is_shared: false,
+    }));
+    apply_change(Change::SweepRetentions);
+    apply_change(Change::EndSession(session));
+    for _ in 0..retentions::RETENTION_SWEEP_COUNT {
+        assert_eq!(decode_value(&apply_change(Change::SweepRetentions)), Ok(Vec::<SessionId>::new()));
+    }
+    assert_eq!(decode_value(&apply_change(Change::SweepRetentions)), Ok(vec![session]));
+}
+
+#[test]
 fn commands_and_rows_keep_their_encoding() {
     fn add_table<K, V: serde::de::DeserializeOwned>(schema: &mut Schema, table: Table<K, V>) {
         schema.add_root::<V>(format_args!("{table:?}"));
@@ -85,6 +106,7 @@ fn commands_and_rows_keep_their_encoding() {
     let table_count = add_tables! {
         SCHEMA LEADER_TERM COUNTERS INODES ENTRIES EXTRA_LINKS EXTENDED_ATTRIBUTES ORPHANS CLIENTS REPLIES
         SESSIONS FILE_LOCKS LOCKED_FILES CAPABILITY_KEY QUOTA_COUNT QUOTAS CHARGES UNCOUNTED_DIRECTORIES
+        RETENTIONS RETAINED_FILES
     };
     assert_eq!(
         table_count,

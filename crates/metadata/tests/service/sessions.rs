@@ -108,8 +108,34 @@ async fn an_unlinked_file_stays_until_its_last_holder_leaves() {
     assert!(!is_deleted_soon(&fixture, file).await);
     assert_eq!(fixture.get_attributes(file).await.unwrap().link_count, 0);
     sleep(SESSION_TIMEOUT).await;
-    assert!(is_deleted_soon(&fixture, file).await);
+    assert!(!is_deleted_soon(&fixture, file).await);
     assert_eq!(fixture.call(GetStatus).await.unwrap().session_count, 0);
+    fixture.call(CloseSession { session: second }).await.unwrap();
+    assert!(is_deleted_soon(&fixture, file).await);
+}
+
+/// Returns a session that is not renewed, and an unlinked file that it has open.
+async fn open_unlinked_file(fixture: &Fixture) -> (SessionId, FileId) {
+    let (file, session) = (fixture.create_file(ROOT, "file").await, fixture.open_session(1).await);
+    open_file(fixture, session, file, 4).await;
+    fixture.unlink_file(ROOT, "file").await;
+    (session, file)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_open_files_of_an_expired_session_survive_leader_changes_until_its_eviction() {
+    for change_seconds in [0, 10, 50] {
+        let fixture = Fixture::start();
+        let (session, file) = open_unlinked_file(&fixture).await;
+        sleep(change_seconds * SECOND).await;
+        fixture.change_leader();
+        sleep(2 * SESSION_TIMEOUT).await;
+        assert!(!is_deleted_soon(&fixture, file).await, "the leader changed after {change_seconds} s");
+        assert_eq!(fixture.call(ListClients { sessions: None }).await.unwrap()[0].layout_lock_count, 1);
+        fixture.call(EvictSession { session }).await.unwrap();
+        assert!(is_deleted_soon(&fixture, file).await);
+        assert!(fixture.call(ListClients { sessions: None }).await.unwrap().is_empty());
+    }
 }
 
 #[tokio::test(start_paused = true)]

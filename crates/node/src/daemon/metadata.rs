@@ -3,6 +3,7 @@
 use std::fs;
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use stripefs_protocol::archive::TierLocation;
 use stripefs_protocol::metadata::MetadataError;
 use stripefs_rpc::{Listener, MetadataClient, RevocationFilter, TlsTransport};
 use stripefs_runtime::Runtime;
+use tokio::sync::Notify;
 
 use super::{
     build_tokio_runtime, get_thread_count, load_server_credential, resolve_own_address, restrict_directory,
@@ -33,6 +35,8 @@ use crate::monitoring::{log_cluster_events, send_node_reports};
 /// Bounds the transfer of leadership, which saves the other replicas an election timeout.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const REVOCATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The pause after a resignation for lack of descriptors doubles within this range, because all replicas may lack them.
+const RESIGNATION_PAUSES: RangeInclusive<Duration> = Duration::from_secs(5)..=Duration::from_secs(600);
 
 /// A migration takes about 2 ms of the leader's CPU time, so this is a fifth of each thread.
 const BUSY_MIGRATION_RATE_PER_THREAD: u32 = 100;
@@ -90,6 +94,20 @@ async fn follow_revocations(store: Arc<RaftStore>, filter: Arc<RevocationFilter>
 async fn maintain_replica_connections(runtime: Runtime, transport: Arc<TlsTransport>, store: Arc<RaftStore>) {
     let addresses = store.list_replicas().into_iter().map(|replica| replica.address).collect();
     MetadataClient::new(runtime, transport, addresses).maintain_connections().await
+}
+
+/// Raft's connections are established, so it would keep a leader that no further node can connect to.
+async fn resign_after_listener_stalls(store: Arc<RaftStore>, stall_signal: Arc<Notify>) {
+    let mut pause = *RESIGNATION_PAUSES.start();
+    loop {
+        stall_signal.notified().await;
+        if store.get_leader_term().is_ok() {
+            tracing::warn!("transferring the leadership, because this replica cannot accept connections");
+            store.transfer_leadership().await;
+            tokio::time::sleep(pause).await;
+            pause = (2 * pause).min(*RESIGNATION_PAUSES.end());
+        }
+    }
 }
 
 pub fn run_metadata_replica(configuration: &Configuration, override_startup_probe: bool) -> Result<()> {
@@ -165,6 +183,7 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
         let refusal = Frame::encode(&Err::<(), _>(MetadataError::Revoked));
         let filter = RevocationFilter::new(store.create_service(service.clone()), refusal);
         context.runtime.spawn(follow_revocations(store.clone(), filter.clone()));
+        context.runtime.spawn(resign_after_listener_stalls(store.clone(), listener.get_stall_signal()));
         context.runtime.spawn(listener.serve_with_client_runtime(filter, client_tokio.handle().clone()));
         context.runtime.spawn(send_node_reports(
             context.runtime.clone(),

@@ -209,6 +209,8 @@ pub enum SessionState {
     Expired,
     /// Like `Expired`, at an administrator's request.
     Evicted,
+    /// It has ended, but its open files are kept for its client's return. Only a list of all sessions has these.
+    Retained,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -104,7 +104,7 @@ pub struct WaitForPageRecalls {
     pub file: FileId,
 }
 
-/// Releases all of the session's locks.
+/// Releases all of the session's locks or, if it has expired, the open files that are retained for it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseSession {
     pub session: SessionId,

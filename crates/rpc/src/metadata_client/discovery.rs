@@ -9,9 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use stripefs_protocol::metadata::{CheckLeader, MetadataError, WaitForLeadership};
 
-use super::{
-    Error, Leader, MetadataClient, NO_LEADER_ERROR, RETRY_BACKOFF, Route, Shared, is_connection_error,
-};
+use super::{Error, Leader, MetadataClient, RETRY_BACKOFF, Route, Shared, is_connection_error};
 use crate::{CallError, Lane, RpcError};
 
 /// The latest error of each replica, or `None` until its first probe ends.
@@ -51,12 +49,7 @@ impl MetadataClient {
             return Ok(leader);
         }
         let route = self.probe_replicas().await?;
-        let mut state = self.0.state.lock();
-        state.discovery_count += 1;
-        let leader = Leader { route, discovery_index: state.discovery_count };
-        state.leader = Some(leader);
-        state.discovery_error = NO_LEADER_ERROR;
-        drop(state);
+        let leader = self.record_leader(&mut self.0.state.lock(), route);
         if let Some(relay) = route.relay {
             tracing::warn!(leader = %route.address, %relay, "cannot reach the metadata leader; a follower relays the calls");
             self.0.runtime.spawn(Self::restore_direct_route(Arc::downgrade(&self.0), leader));

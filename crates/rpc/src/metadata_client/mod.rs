@@ -1,6 +1,7 @@
 //! Sends calls to the metadata leader, wherever it is.
 
 mod discovery;
+mod succession;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,9 +10,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefs_flow::Backoff;
+use stripefs_layout::BootTime;
 use stripefs_protocol::metadata::{CheckLeader, MetadataError, MetadataRequest, RelayRequest};
 use stripefs_protocol::{Call, Frame};
 use stripefs_runtime::Runtime;
+use tokio::sync::Notify;
 
 use crate::transport::decode_reply;
 use crate::{CallError, Lane, RpcError, Transport};
@@ -35,6 +38,7 @@ struct Shared {
     state: Mutex<State>,
     /// Held by the one caller that probes the replicas on behalf of all.
     discovery: tokio::sync::Mutex<()>,
+    leader_found: Notify,
 }
 
 struct State {
@@ -45,6 +49,8 @@ struct State {
     discovery_count: u64,
     /// Why the latest discovery has not found a leader.
     discovery_error: Error,
+    /// When to ask the other replicas whether one of them leads. Each answer of the leader clears it.
+    successor_search_time: Option<BootTime>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,8 +83,10 @@ impl MetadataClient {
             unreachable_leader: None,
             discovery_count: 0,
             discovery_error: NO_LEADER_ERROR,
+            successor_search_time: None,
         });
-        let client = Self(Arc::new(Shared { runtime, transport, state, discovery: Default::default() }));
+        let (discovery, leader_found) = Default::default();
+        let client = Self(Arc::new(Shared { runtime, transport, state, discovery, leader_found }));
         client.add_addresses(addresses);
         client
     }
@@ -154,7 +162,13 @@ impl MetadataClient {
         loop {
             let leader = self.find_leader().await?;
             *last_address = Some(leader.route.address);
-            let is_unreachable = match self.call_route(leader.route, lane, call.clone()).await {
+            let result = tokio::select! {
+                biased;
+                result = self.call_route(leader.route, lane, call.clone()) => result,
+                () = self.wait_for_successor(leader) => continue,
+            };
+            self.0.state.lock().successor_search_time = None;
+            let is_unreachable = match result {
                 Err(CallError::Service(MetadataError::NotLeader { leader })) => {
                     self.add_addresses(leader);
                     false
@@ -168,6 +182,13 @@ impl MetadataClient {
             }
             delay = RETRY_BACKOFF.increase_delay(delay);
         }
+    }
+
+    fn record_leader(&self, state: &mut State, route: Route) -> Leader {
+        state.discovery_count += 1;
+        (state.discovery_error, state.successor_search_time) = (NO_LEADER_ERROR, None);
+        self.0.leader_found.notify_waiters();
+        *state.leader.insert(Leader { route, discovery_index: state.discovery_count })
     }
 
     async fn call_route<C: Call<Error = MetadataError>>(

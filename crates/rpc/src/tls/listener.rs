@@ -17,6 +17,7 @@ use stripefs_runtime::Runtime;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -51,6 +52,7 @@ pub struct Listener {
     config: Arc<ServerConfig>,
     pub(super) handshakes: Arc<HandshakeQueue>,
     pub(super) max_data_bytes: u64,
+    stall_signal: Arc<Notify>,
 }
 
 impl Listener {
@@ -71,11 +73,17 @@ impl Listener {
             config: credential.server_config.clone(),
             handshakes: Arc::default(),
             max_data_bytes: MAX_DATA_BYTES,
+            stall_signal: Arc::default(),
         })
     }
 
     pub fn get_address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Returns a signal that wakes its waiters while no connection could be accepted for `SILENCE_TIMEOUT`.
+    pub fn get_stall_signal(&self) -> Arc<Notify> {
+        self.stall_signal.clone()
     }
 
     /// Never returns. Dropping the future closes the socket and all its connections.
@@ -85,11 +93,18 @@ impl Listener {
 
     /// Like [`Self::serve`], but only the connections of servers run on the current runtime.
     pub async fn serve_with_client_runtime(self, service: Arc<dyn Service>, client_runtime: Handle) {
-        let Self { socket, address, config, handshakes, max_data_bytes } = self;
+        let Self { socket, address, config, handshakes, max_data_bytes, stall_signal } = self;
         let memory = ListenerMemory::new(Runtime::from_tokio(Handle::current()), max_data_bytes);
         let bulk_queue = BulkQueue::new(&client_runtime);
         let shared = Arc::new(Shared { config, handshakes, bulk_queue, memory, service, client_runtime });
-        let mut connections = JoinSet::new();
+        let (mut connections, mut stalled_tick_count) = (JoinSet::new(), 0);
+        let wait_for_tick = |stalled_tick_count: &mut u128| {
+            *stalled_tick_count += 1;
+            if *stalled_tick_count > count_ticks(SILENCE_TIMEOUT) {
+                stall_signal.notify_waiters();
+            }
+            tokio::time::sleep(TICK_INTERVAL)
+        };
         loop {
             for _ in 0..ACCEPT_BATCH_SIZE {
                 while connections.try_join_next().is_some() {}
@@ -98,10 +113,11 @@ impl Listener {
                     tracing::warn!(%address, limit, "accepting no connections; raise the limit of open files");
                 }
                 while !has_spare_descriptor() {
-                    tokio::time::sleep(TICK_INTERVAL).await;
+                    wait_for_tick(&mut stalled_tick_count).await;
                 }
                 match tokio::task::unconstrained(socket.accept()).await {
                     Ok((stream, address)) => {
+                        stalled_tick_count = 0;
                         connections.spawn(accept_connection(
                             shared.clone(),
                             stream,
@@ -111,7 +127,7 @@ impl Listener {
                     }
                     Err(error) => {
                         tracing::warn!(%address, %error, "cannot accept a connection");
-                        tokio::time::sleep(TICK_INTERVAL).await;
+                        wait_for_tick(&mut stalled_tick_count).await;
                     }
                 }
             }

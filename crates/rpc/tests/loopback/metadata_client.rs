@@ -14,10 +14,13 @@ use stripefs_runtime::Runtime;
 use crate::support::{LinkState, Proxy, start_listener};
 
 /// The leader answers every request other than a probe with `RoleDenied`.
+#[derive(Default)]
 struct Replica {
     /// `None` on the leader.
     error: Mutex<Option<MetadataError>>,
     probe_count: AtomicUsize,
+    /// Set while the replica answers nothing.
+    unanswered_calls: Mutex<Option<Vec<Responder>>>,
 }
 
 impl Replica {
@@ -28,6 +31,9 @@ impl Replica {
 
 impl Service for Replica {
     fn handle_call(self: Arc<Self>, _: &Peer, request: Frame, responder: Responder) {
+        if let Some(calls) = &mut *self.unanswered_calls.lock() {
+            return calls.push(responder);
+        }
         let is_probe = matches!(
             request.decode(),
             Ok(MetadataRequest::Session(
@@ -43,7 +49,7 @@ impl Service for Replica {
 }
 
 fn start_replica(authority: &Authority) -> (Arc<Replica>, SocketAddr) {
-    let replica = Arc::new(Replica { error: Mutex::default(), probe_count: AtomicUsize::new(0) });
+    let replica = Arc::new(Replica::default());
     (replica.clone(), start_listener(authority, replica).0)
 }
 
@@ -117,5 +123,22 @@ async fn another_cluster_at_a_former_address_does_not_turn_an_outage_into_a_refu
     for timeout in [3 * SILENCE_TIMEOUT, SILENCE_TIMEOUT / 4] {
         let error = client.call(GetStatus, Some(timeout)).await.unwrap_err();
         assert!(!matches!(error, CallError::Rpc(RpcError::Refused { .. })), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn calls_leave_a_former_leader_that_sends_only_keepalives() {
+    for call_timeout in [None, Some(SILENCE_TIMEOUT / 4)] {
+        let authority = Authority::generate().unwrap();
+        let [old, new] = [(); 2].map(|()| start_replica(&authority));
+        new.0.follow_leader(Some(old.1));
+        let client = create_client(&authority, vec![old.1, new.1]);
+        assert_leader_answers(&client).await;
+
+        *old.0.unanswered_calls.lock() = Some(Vec::new());
+        *new.0.error.lock() = None;
+        let expected = Some(CallError::Service(MetadataError::RoleDenied));
+        let repeat_call = async { while client.call(GetStatus, call_timeout).await.err() != expected {} };
+        tokio::time::timeout(30 * SILENCE_TIMEOUT, repeat_call).await.unwrap();
     }
 }

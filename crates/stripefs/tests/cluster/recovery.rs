@@ -4,7 +4,8 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fs, thread};
 
-use stripefs_local::NodeName;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use stripefs_local::{NodeKind, NodeName};
 
 use crate::fixture::{CommandRunner, TestCluster, assert_contains, list_all_nodes, wait_until};
 use crate::workload::{KIB, MIB, assert_content, generate_data, list_items};
@@ -139,4 +140,22 @@ fn metadata_replica_is_replaced_online() {
     cluster.run_command("cluster kill meta-1");
     fs::rename(cluster.get_path(0, "file"), cluster.get_path(0, "renamed")).unwrap();
     assert_content(&cluster.open_file(0, "renamed"), &expected);
+}
+
+#[test]
+fn a_leader_that_cannot_accept_connections_is_replaced() {
+    let cluster = TestCluster::start(2, 0);
+    let find_leader_address = || {
+        let output = cluster.build_command("status --json").output().unwrap();
+        let status: serde_json::Value = serde_json::from_slice(&output.stdout).ok()?;
+        let leader =
+            status["metadata_replicas"].as_array()?.iter().find(|replica| replica["role"] == "leader")?;
+        Some(leader["address"].as_str()?.to_owned())
+    };
+    let address = find_leader_address().unwrap();
+    let mut replicas = cluster.list_nodes(NodeKind::Metadata).unwrap().into_iter();
+    let leader = replicas.find(|&node| cluster.get_address(node).unwrap() == address).unwrap();
+    let process_id = Pid::from_raw(cluster.find_process_id(leader).unwrap().unwrap()).unwrap();
+    prlimit(Some(process_id), Resource::Nofile, Rlimit { current: Some(8), maximum: Some(8) }).unwrap();
+    wait_until("another replica leads", || find_leader_address().is_some_and(|current| current != address));
 }

@@ -37,12 +37,19 @@ impl Content {
 impl Log {
     /// Returns whether the entries in `range` hold more than `size_limit` bytes.
     pub(in crate::raft) fn exceeds_size(&self, range: Range<u64>, size_limit: usize) -> bool {
+        self.find_excess_entry(range, size_limit).is_some()
+    }
+
+    /// Returns the index of the last entry in `range` that is not within the range's last `size_limit` bytes.
+    pub(in crate::raft) fn find_excess_entry(&self, range: Range<u64>, size_limit: usize) -> Option<u64> {
         let index = self.index.lock();
         let mut size = 0;
-        index.entries.range(range.start..range.end.max(range.start)).any(|(_, (_, content))| {
-            size += content.get_size();
-            size > size_limit
-        })
+        index.entries.range(range.start..range.end.max(range.start)).rev().find_map(
+            |(index, (_, content))| {
+                size += content.get_size();
+                (size > size_limit).then_some(*index)
+            },
+        )
     }
 
     /// Returns the entries in `range`, up to the one that reaches `size_limit`.

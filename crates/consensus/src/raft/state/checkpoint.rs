@@ -116,6 +116,7 @@ impl Checkpoint {
     }
 
     pub(super) fn get_value(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        let _wait = self.tree.directory.waits.begin_wait();
         let newest = self.iterate_versions(key).next().transpose()?;
         Ok(newest.filter(|row| row.key.value_type == ValueType::Value).map(|row| row.value.into()))
     }
@@ -131,7 +132,11 @@ impl Checkpoint {
             let count = tables.partition_point(|table| &**table.metadata.key_range.min() < range.end);
             tables[..count].iter().flat_map(|table| table.range(bounds.clone()))
         });
-        let rows = MvccStream::new(Merger::new(runs.collect()));
+        let mut versions = MvccStream::new(Merger::new(runs.collect()));
+        let rows = std::iter::from_fn(|| {
+            let _wait = self.tree.directory.waits.begin_wait();
+            versions.next()
+        });
         let rows = rows.filter(|row| !row.as_ref().is_ok_and(InternalValue::is_tombstone)).take(limit);
         rows.map(|row| Ok(row.map(|row| (row.key.user_key.into(), row.value.into()))?)).collect()
     }

@@ -123,7 +123,10 @@ impl State {
         let guard = match self.get_view().active_size {
             ..BUFFER_SIZE => None,
             BUFFER_SIZE..MAX_BUFFER_SIZE => self.checkpoint_lock.clone().try_lock_owned().ok(),
-            _ => Some(self.checkpoint_lock.clone().lock_owned().await),
+            _ => {
+                let _wait = self.directory.waits.begin_wait();
+                Some(self.checkpoint_lock.clone().lock_owned().await)
+            }
         };
         if let Some(guard) = guard {
             drop(self.spawn_checkpoint(guard));

@@ -2,6 +2,7 @@
 
 mod page_leases;
 mod renewal;
+mod retentions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -59,6 +60,8 @@ struct Session {
     /// An earlier leader has opened it, so it may have grants that this one does not know.
     is_inherited: bool,
     is_evicted: bool,
+    /// The client needs none of its layout locks any more.
+    is_closed: bool,
     answered_number: u64,
     acknowledged_number: u64,
     /// Each locked file, with the value of `answered_number` at its last grant.
@@ -115,6 +118,9 @@ pub(crate) struct SessionTable {
     sessions: BTreeMap<SessionId, Session>,
     pub locks: LayoutLockIndex,
     page_leases: PageLeaseIndex,
+    retentions: BTreeMap<SessionId, Vec<FileId>>,
+    /// What is retained if a session expires whose locks this leader has never learned.
+    inherited_orphans: Vec<FileId>,
     unknown_session_count: usize,
     /// Those of them that were not silent at the last confirmation.
     awaited_session_count: usize,
@@ -150,6 +156,7 @@ impl SessionTable {
 
             recovery_time_left: if session_count == 0 { Duration::ZERO } else { MIN_RECOVERY_TIME },
             confirmation_time: now,
+            ..Self::default()
         }
     }
 
@@ -200,8 +207,9 @@ impl SessionTable {
         })
     }
 
-    pub fn remove_session(&mut self, id: SessionId) {
-        let Some(session) = self.sessions.remove(&id) else { return };
+    /// Returns whether the client has closed the session.
+    pub fn remove_session(&mut self, id: SessionId) -> bool {
+        let Some(session) = self.sessions.remove(&id) else { return false };
         self.unknown_session_count -= usize::from(session.has_unknown_locks);
         self.earlier_term_session_count -= usize::from(session.is_of_earlier_term);
         self.page_leases.forget_unknown_leases(id, &session);
@@ -210,6 +218,7 @@ impl SessionTable {
             self.locks.set_lock(file, Holder::Session(id), None);
         }
         session.signal.notify_waiters();
+        session.is_closed
     }
 
     /// Refuses all later requests of the session, so its silence grows until its locks are released.

@@ -47,6 +47,9 @@ pub enum ClientCommand {
         json: bool,
     },
     /// End sessions; their locks are released after about 36 s, when their last writes have timed out
+    ///
+    /// A session that ends without its client is listed as "retained" for a day, and keeps the files that it had
+    /// open from being freed. Evicting it in that state releases them.
     #[command(after_help = "Examples:\n  stripefs client evict 42\n  stripefs client evict --wait node17")]
     Evict {
         /// Session IDs, or host names for all sessions of a host
@@ -105,7 +108,9 @@ fn print_clients(clients: &[ClientStatus], is_json: bool) -> Result<()> {
     }
     let format_row = |client: &ClientStatus| {
         let state = match client.state {
-            SessionState::Active | SessionState::Recovering => format_variant(client.state),
+            SessionState::Active | SessionState::Recovering | SessionState::Retained => {
+                format_variant(client.state)
+            }
             state => format!("{} (last lease {} s ago)", format_variant(state), client.silence.as_secs()),
         };
         [
@@ -213,12 +218,17 @@ async fn print_locks(administration: &Administration, request: ListLocks, is_jso
 
 async fn evict_clients(administration: &Administration, names: &[String], waits: bool) -> Result<()> {
     let clients = select_clients(administration, names).await?;
-    for ClientStatus { session, description, locked_file_count, .. } in &clients {
+    for ClientStatus { session, description, state, locked_file_count, layout_lock_count, .. } in &clients {
         administration.call(EvictSession { session: *session }).await?;
         let client = escape_text(format_client(description));
-        print_line(format_args!(
-            "evicted session {session} of {client}, which has locks on {locked_file_count} files"
-        ))?;
+        print_line(if *state == SessionState::Retained {
+            format!("released the {layout_lock_count} open files of session {session} of {client}")
+        } else {
+            format!("evicted session {session} of {client}, which has locks on {locked_file_count} files")
+        })?;
+    }
+    if clients.iter().all(|client| client.state == SessionState::Retained) {
+        return Ok(());
     }
     if !waits {
         return print_line("the locks are released within about 36 s, when the last writes have timed out");
