@@ -45,10 +45,10 @@ Six rules were removed in one build to test the tests: the sticky bit, the refus
 deletion, the cap on counted time, the wait for reassertion, the check for overtaken updates, and the write
 lifetime in the lock release delay. Exactly the six corresponding tests failed.
 
-## Open: a late layout request
+## A late layout request
 
 At 1162ce60, seed 252981 was the one failure among 19,500. A client released its lock at second 18.2 and unlinked the file. A `GetLayout` of its session
 arrived at 20.3, although the client had sent none since the release, and took the lock again. The leader never asks the client about such a lock.
 
 Asking after every first grant would be unsafe, because a client whose create is unanswered does not know the file yet and would release it. Asking only
-after a `GetLayout` that found no lock should work, and is not built.
+after a `GetLayout` that found no lock works, and is [the fix](bug-K20_late_layout_request.md).

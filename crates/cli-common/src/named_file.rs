@@ -1,8 +1,7 @@
 //! The paths of files that the cluster reports by ID.
 
-use anyhow::Result;
 use serde_json::{Value, json};
-use stripefs_client::Administration;
+use stripefs_client::{Administration, Result};
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::GetPaths;
 use stripefs_terminal::output::escape_text;
@@ -15,7 +14,10 @@ pub struct NamedFile {
 
 impl NamedFile {
     pub async fn look_up_all(administration: &Administration, files: Vec<FileId>) -> Result<Vec<Self>> {
-        let paths = administration.call(GetPaths { files: files.clone() }).await?;
+        let mut paths = Vec::new();
+        for files in files.chunks(GetPaths::MAX_FILE_COUNT) {
+            paths.extend(administration.call(GetPaths { files: files.to_vec() }).await?);
+        }
         Ok(files.into_iter().zip(paths).map(|(file, path)| Self { file, path }).collect())
     }
 

@@ -153,6 +153,27 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         let start = after.map_or_else(|| end.clone(), |key| [self.encode_prefix(key), vec![0]].concat());
         while end.pop_if(|byte| *byte == u8::MAX).is_some() {}
         end.last_mut().into_iter().for_each(|byte| *byte += 1);
+        self.scan_encoded_range(view, &start..&end, limit)
+    }
+
+    /// Returns the first `limit` rows whose key is above `after` and at most `last`.
+    pub fn scan_rows_between(
+        &self,
+        view: &dyn View,
+        after: &K,
+        last: &K,
+        limit: usize,
+    ) -> Result<Vec<(K, V)>, StoreError> {
+        let [start, end] = [after, last].map(|key| [self.encode_prefix(key), vec![0]].concat());
+        if start < end { self.scan_encoded_range(view, &start..&end, limit) } else { Ok(Vec::new()) }
+    }
+
+    fn scan_encoded_range(
+        &self,
+        view: &dyn View,
+        range: std::ops::Range<&[u8]>,
+        limit: usize,
+    ) -> Result<Vec<(K, V)>, StoreError> {
         let decode_row = |(key, value): (Bytes, Bytes)| {
             let decoded = self.decode_row_key(&key);
             Ok((
@@ -160,7 +181,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
                 decode_value(&value)?,
             ))
         };
-        view.scan_range(&start..&end, limit)?.into_iter().map(decode_row).collect()
+        view.scan_range(range, limit)?.into_iter().map(decode_row).collect()
     }
 
     /// Returns `None` unless `key` is that of a row of this table.

@@ -154,7 +154,7 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
             check_limit("report count", request.reports.len(), MAX_LIST_LENGTH)
         }
         Administration(AdministrationRequest::GetPaths(request)) => {
-            check_limit("file count", request.files.len(), MAX_LIST_LENGTH)
+            check_limit("file count", request.files.len(), GetPaths::MAX_FILE_COUNT)
         }
         Administration(AdministrationRequest::StartMigration(request)) => check_placement(&request.placement),
         Administration(AdministrationRequest::GetMigrations(request)) => {

@@ -111,3 +111,17 @@ async fn a_reference_without_parity_is_refused() {
     assert!(matches!(result, Err(CallError::Service(StorageError::InvalidRequest(_)))), "{result:?}");
     assert_eq!(read_runs(&file).await, [(1, 10)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_checks_the_credentials_of_the_servers() {
+    let cluster = Cluster::start().await;
+    let administration = cluster.start_client(WaitPolicy::Timeout).0.get_administration();
+    for (name, expected) in
+        [("test", "run `server remove server-1` first"), ("server-2", "revoke its credential \"test\"")]
+    {
+        let request =
+            stripefs_protocol::metadata::SetRevocation { names: vec![name.into()], is_revoked: true };
+        let error = administration.call(request).await.unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}

@@ -12,6 +12,7 @@ use openraft::errors::{ClientWriteError, RaftError};
 use tokio::time::sleep;
 
 use super::leadership::{Leadership, POLL_INTERVAL, get_lag, is_reachable};
+use super::message::ProbeReply;
 use super::replica::Replica;
 use super::{Metrics, NodeId, Raft};
 use crate::ConsensusError;
@@ -30,6 +31,14 @@ fn is_voter(metrics: &Metrics, node_id: NodeId) -> bool {
     metrics.membership_config.voter_ids().any(|id| id == node_id)
 }
 
+/// Returns whether the replica is empty, or has an earlier state of this log. A restore from a backup starts another
+/// log, in which every member has a new ID.
+fn can_replace_member(metrics: &Metrics, reply: &ProbeReply) -> bool {
+    reply.last_log_id.is_none()
+        || (reply.last_log_id <= metrics.last_applied
+            && reply.membership.nodes().any(|(id, _)| metrics.membership_config.get_node(id).is_some()))
+}
+
 impl Replica {
     pub(super) async fn maintain_membership(&self, raft: &Raft, leadership: &Leadership) -> ! {
         loop {
@@ -40,7 +49,7 @@ impl Replica {
         }
     }
 
-    /// Records new addresses, promotes learners, and adds each empty replica that has taken over a member's address.
+    /// Records new addresses, promotes learners, and adds each replica that has taken over a member's address.
     async fn advance_membership(&self, raft: &Raft, leadership: &Leadership) -> Result<(), ConsensusError> {
         let metrics = get_metrics(raft);
         let unreachable = metrics.membership_config.nodes().filter(|(id, _)| !is_reachable(&metrics, **id));
@@ -52,7 +61,7 @@ impl Replica {
         self.commit_new_addresses(raft).await?;
         for (member_id, address, reply) in replies {
             if let Ok(reply) = reply
-                && reply.last_log_id.is_none()
+                && can_replace_member(&metrics, &reply)
                 && get_metrics(raft).membership_config.get_node(&member_id) == Some(&address)
             {
                 self.add_learner(raft, reply.node_id, address).await?;
@@ -184,7 +193,7 @@ impl Replica {
         if !replaced.is_empty() {
             self.commit_change(raft, ChangeMembers::RemoveNodes(replaced)).await?;
         }
-        tracing::info!(node_id, %address, "adding an empty metadata replica as a learner");
+        tracing::info!(node_id, %address, "adding a metadata replica as a learner");
         self.commit_change(raft, ChangeMembers::AddNodes([(node_id, address)].into())).await
     }
 

@@ -122,7 +122,7 @@ impl Replica {
                 }
                 if outcome.membership.get_node(&self.node.id).is_none() {
                     tracing::warn!(
-                        "this replica is not a member; to add it, restart it with an empty directory"
+                        "this replica is not a member; unless the leader adds it, restart it with an empty directory"
                     );
                 }
                 self.node.adopt_probed_vote(&outcome).await?;

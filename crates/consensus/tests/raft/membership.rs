@@ -29,6 +29,25 @@ async fn an_empty_disk_replaces_the_member_at_its_address_under_a_new_id() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_that_an_empty_one_has_replaced_can_replace_that_again() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.commit_command("key=a").await;
+    cluster.wait_for_value("key", "a").await;
+    let (directory, original) = (cluster.get_directory(0), cluster.get_directory(5));
+    cluster.crash_replicas([0]).await;
+    std::fs::rename(&directory, &original).unwrap();
+    cluster.start_replicas([0]).await;
+    cluster.wait_for_membership().await;
+    cluster.commit_command("key=b").await;
+    cluster.crash_replicas([0]).await;
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::rename(&original, &directory).unwrap();
+    cluster.start_replicas([0]).await;
+    cluster.wait_for_membership().await;
+    cluster.wait_for_value("key", "ab").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn empty_disks_never_form_a_quorum() {
     let mut cluster = Cluster::start(3).await;
     let [_, survivor, _] = cluster.wait_for_roles().await;

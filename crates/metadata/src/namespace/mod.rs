@@ -29,8 +29,8 @@ pub(crate) use inode::{Inode, get_inode};
 pub(crate) use lease_queries::{LeaseCandidate, list_lease_candidates, read_candidate};
 pub(crate) use permissions::WRITE;
 pub(crate) use queries::{
-    check_access, check_open, describe_file, get_directory_striping, get_path, get_regular_file,
-    look_up_name, read_directory, read_link,
+    check_access, check_open, describe_file, get_directory_striping, get_path, get_path_suffix,
+    get_regular_file, look_up_name, read_directory, read_link,
 };
 pub(crate) use rename::rename_file;
 pub(crate) use unlink::{delete_orphan, unlink_file};

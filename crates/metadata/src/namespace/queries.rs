@@ -82,17 +82,29 @@ pub(crate) fn get_directory_striping(view: &dyn View, file: FileId) -> Result<Op
 }
 
 /// Returns one absolute path of `file`, or `None` if it is unlinked.
-pub(crate) fn get_path(view: &dyn View, mut file: FileId) -> Result<Option<Bytes>> {
-    let mut names = Vec::new();
-    while file != FileId::ROOT {
+pub(crate) fn get_path(view: &dyn View, file: FileId) -> Result<Option<Bytes>> {
+    get_path_suffix(view, file, usize::MAX)
+}
+
+/// Like [`get_path`], but `...` replaces the components before the one with which the path reaches `length_limit`.
+pub(crate) fn get_path_suffix(
+    view: &dyn View,
+    mut file: FileId,
+    length_limit: usize,
+) -> Result<Option<Bytes>> {
+    let (mut names, mut length) = (Vec::new(), 0);
+    while file != FileId::ROOT && length < length_limit {
         let Some(position) = INODES.get_row(view, &file)?.and_then(|inode| inode.first_link) else {
             return Ok(None);
         };
-        names.push(get_entry_at(view, position)?.name.0);
+        let name = get_entry_at(view, position)?.name.0;
+        length += 1 + name.len();
+        names.push(name);
         file = position.0;
     }
     names.reverse();
-    Ok(Some([b"/".to_vec(), names.join(&b'/')].concat().into()))
+    let prefix = if file == FileId::ROOT { "/" } else { ".../" };
+    Ok(Some([prefix.into(), names.join(&b'/')].concat().into()))
 }
 
 /// Returns what an archive copy records about a regular file.

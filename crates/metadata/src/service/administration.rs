@@ -32,7 +32,10 @@ impl Leader {
             }
             Request::GetPaths(GetPaths { files }) => {
                 let read = move |view: &dyn View| {
-                    files.iter().map(|&file| namespace::get_path(view, file)).collect()
+                    files
+                        .iter()
+                        .map(|&file| namespace::get_path_suffix(view, file, GetPaths::LENGTH_LIMIT))
+                        .collect()
                 };
                 encode_response::<GetPaths>(self.read_applied_state(read).await?)
             }
@@ -123,7 +126,7 @@ impl Leader {
                 encode_response::<StoreBackup>(controller.store_backup(request.0).await?)
             }
             Request::SetRevocation(request) => {
-                encode_response::<SetRevocation>(controller.set_revocation(request).await?)
+                encode_response::<SetRevocation>(self.set_revocation(request).await?)
             }
             Request::ListRevokedNames(_) => encode_response::<ListRevokedNames>(
                 self.read_applied_state(|view| Ok(stripefs_controller_state::list_revoked_names(view)?))

@@ -72,7 +72,7 @@ impl Leader {
             MetadataRequest::Namespace(request) => self.answer_namespace_request(request).await,
             MetadataRequest::Session(request) => self.answer_session_request(credential_name, request).await,
             MetadataRequest::Layout(request) => self.answer_layout_request(request).await,
-            MetadataRequest::Server(request) => self.answer_server_request(request).await,
+            MetadataRequest::Server(request) => self.answer_server_request(credential_name, request).await,
             MetadataRequest::Administration(request) => self.answer_administration_request(request).await,
             MetadataRequest::Lease(LeaseRequest::RenewLeases(request)) => {
                 self.renew_leases(request).await.map(encode_response::<RenewLeases>)
@@ -284,11 +284,13 @@ impl Leader {
         })
     }
 
-    async fn answer_server_request(&self, request: ServerRequest) -> Result<Frame> {
+    async fn answer_server_request(&self, credential_name: &str, request: ServerRequest) -> Result<Frame> {
         let controller = &self.controller;
         Ok(match request {
             ServerRequest::JoinCluster(request) => {
-                encode_response::<JoinCluster>(controller.register_server(request).await?)
+                let response = controller.register_server(request).await?;
+                self.record_server_credential(response.server, credential_name).await?;
+                encode_response::<JoinCluster>(response)
             }
             ServerRequest::Heartbeat(request) => {
                 controller.check_heartbeat_evidence(&request).await?;

@@ -23,7 +23,8 @@ pub(super) fn build_layout_request(session: SessionId, file: FileId, mode: Acces
 /// Request tasks are never cancelled, so each `begin_` call below reaches its `end_` call.
 impl Leader {
     /// Before it answers, the caller confirms the term or the client's read lease.
-    async fn grant_layout(&self, request: GetLayout) -> Result<LayoutGrant> {
+    /// The client of a `Create` does not know the file yet, so it would answer a question about its lock with a release.
+    async fn grant_layout(&self, request: GetLayout, is_create: bool) -> Result<LayoutGrant> {
         let GetLayout { file, mode, .. } = request;
         let Some(session) = request.session else { return Ok(self.controller.get_layout(&request).await?) };
         let pending_grant = self.with_sessions(|table| {
@@ -33,11 +34,15 @@ impl Leader {
         let result = self.controller.get_layout(&request).await;
         let mut grant = self.with_sessions(|table| {
             let result = result.and_then(|grant| {
+                let is_new_lock = table.get_lock_mode(session, file) < Some(mode);
                 table.grant_lock(
                     session,
                     file,
                     LayoutLock { generation: grant.capability.generation, mode },
                 )?;
+                if is_new_lock && !is_create {
+                    table.verify_lock(session, file);
+                }
                 Ok(grant)
             });
             table.locks.end_grant(file, pending_grant);
@@ -71,7 +76,7 @@ impl Leader {
         };
         Ok(Opened {
             attributes,
-            grant: self.add_page_lease(session, self.grant_layout(layout_request).await?),
+            grant: self.add_page_lease(session, self.grant_layout(layout_request, false).await?),
         })
     }
 
@@ -87,7 +92,7 @@ impl Leader {
         let result = async {
             let attributes: Attributes = self.commit_change(Change::Create(request)).await?;
             on_commit(attributes.file);
-            let grant = self.grant_layout(build_layout_request(session, attributes.file, mode)).await?;
+            let grant = self.grant_layout(build_layout_request(session, attributes.file, mode), true).await?;
             Ok(Created { attributes, grant: Some(self.add_page_lease(session, grant)) })
         };
         let result = result.await;
@@ -105,7 +110,7 @@ impl Leader {
         } else {
             require_condition(request.write_range.is_none(), FileError::AccessDenied)?;
         }
-        self.grant_layout(request).await
+        self.grant_layout(request, false).await
     }
 
     async fn check_write_access(&self, session: SessionId, file: FileId) -> Result<()> {

@@ -44,6 +44,8 @@ pub(super) struct Leader {
     pub controller: Arc<Controller>,
     sessions: Arc<SharedSessions>,
     pub lock_waiters: Mutex<LockWaiters>,
+    /// Held by the one search for a deadlock that reads all conflicting locks.
+    pub full_deadlock_search: tokio::sync::Mutex<()>,
     pub barrier_pauses: BarrierPauses,
     pub leases: Arc<Leases>,
     pub deadlines: Deadlines,
@@ -159,6 +161,7 @@ impl Leader {
             controller,
             sessions,
             lock_waiters: Mutex::default(),
+            full_deadlock_search: Default::default(),
             barrier_pauses: BarrierPauses::default(),
             shared_sizes: SharedSizes::default(),
             point_reads: PointReads::default(),

@@ -88,6 +88,8 @@ impl Conflicts {
             | Change::RetainFiles(_)
             | Change::ReleaseFiles(_)
             | Change::SweepRetentions
+            | Change::EndLockWait(_)
+            | Change::RecordServerCredential(..)
             | Change::SweepClients { .. } => return None,
         };
         let files = file.into_iter().chain(names.iter().map(|(parent, _)| *parent)).collect();

@@ -49,7 +49,8 @@ impl Leader {
         let run_tick = || async {
             self.confirm_term().await?;
             let now = self.runtime.get_boot_time();
-            self.lock_waiters.lock().remove_abandoned_waiters(now);
+            let files = self.lock_waiters.lock().remove_abandoned_waiters(now);
+            try_join_all(files.into_iter().map(|file| self.wake_lock_waiters(file))).await?;
             self.leases.table.lock().remove_expired_entries(now);
             self.snapshots.remove_expired_snapshots(now);
             let sessions = self.with_sessions(|table| table.advance_time(now));

@@ -21,6 +21,7 @@ mod quotas;
 mod relay;
 mod removed_files;
 mod retentions;
+mod server_credentials;
 mod sessions;
 mod shared_sizes;
 

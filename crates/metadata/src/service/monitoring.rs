@@ -11,8 +11,7 @@ use crate::LeaseDefect;
 use crate::failure::Result;
 use crate::session::summarize_activity;
 use crate::state::Change;
-use crate::state::file_locks::get_file_locks;
-use crate::state::tables::{FILE_LOCKS, LOCKED_FILES, SESSIONS};
+use crate::state::tables::{LOCKED_FILES, OWNED_LOCKS, SESSIONS};
 
 /// One more than a reply holds, which reveals a truncation.
 const LOCK_SCAN_LIMIT: usize = ListLocks::MAX_LISTED_COUNT + 1;
@@ -22,39 +21,21 @@ fn list_file_locks(
     sessions: Option<&BTreeSet<SessionId>>,
     file: Option<FileId>,
 ) -> Result<Vec<(FileId, FileLock)>> {
-    let mut files = BTreeSet::from_iter(file);
-    match (file, sessions) {
-        (Some(_), _) => {}
-        (None, Some(sessions)) => {
-            for session in sessions {
-                let rows = LOCKED_FILES.scan_rows(view, session, None, LOCK_SCAN_LIMIT)?;
-                files.extend(rows.into_iter().map(|((_, file), ())| file));
-                if files.len() >= LOCK_SCAN_LIMIT {
-                    break;
-                }
-            }
-        }
-        (None, None) => {
-            let (mut last_file, mut lock_count) = (None, 0);
-            // One row can hold thousands of locks.
-            while lock_count < LOCK_SCAN_LIMIT
-                && let Some((file, locks)) = FILE_LOCKS.scan_rows(view, &(), last_file.as_ref(), 1)?.pop()
-            {
-                (last_file, lock_count) = (Some(file), lock_count + locks.len());
-                files.insert(file);
-            }
+    let mut rows = match (file, sessions) {
+        (None, None) => OWNED_LOCKS.scan_rows(view, &(), None, LOCK_SCAN_LIMIT)?,
+        (Some(file), None) => OWNED_LOCKS.scan_rows(view, &file, None, LOCK_SCAN_LIMIT)?,
+        (_, Some(_)) => Vec::new(),
+    };
+    for &session in sessions.into_iter().flatten() {
+        let locked_files = match file {
+            Some(file) => vec![((session, file), ())],
+            None => LOCKED_FILES.scan_rows(view, &session, None, LOCK_SCAN_LIMIT - rows.len())?,
+        };
+        for ((_, file), ()) in locked_files {
+            rows.extend(OWNED_LOCKS.scan_rows(view, &(file, session), None, LOCK_SCAN_LIMIT - rows.len())?);
         }
     }
-    let mut listed = Vec::new();
-    for file in files {
-        let locks = get_file_locks(view, file)?.into_iter();
-        let locks = locks.filter(|lock| sessions.is_none_or(|sessions| sessions.contains(&lock.session)));
-        listed.extend(locks.map(|lock| (file, lock)));
-        if listed.len() >= LOCK_SCAN_LIMIT {
-            break;
-        }
-    }
-    Ok(listed)
+    Ok(rows.into_iter().map(|(((file, _), _), lock)| (file, lock)).collect())
 }
 
 impl Leader {

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use stripefs_flow::Rounds;
 use stripefs_layout::{BootTime, FileId, SessionId};
-use stripefs_protocol::metadata::{FileLock, LockFamily};
+use stripefs_protocol::metadata::{FileLock, LockFamily, LockKind, MetadataError};
 use tokio::sync::Notify;
 
-use crate::state::file_locks::{is_conflicting, is_flock_conversion};
+use crate::state::file_locks::is_conflicting;
 
 /// How long a request keeps its queue position after it timed out, so that the client can ask again.
 const POSITION_RETENTION: Duration = Duration::from_secs(1);
@@ -21,6 +22,7 @@ enum WaiterState {
     Waiting,
     /// Woken to propose its lock. No later waiter is woken for a conflicting one.
     Acquiring,
+    /// Between two requests. If its lock is free, no later waiter is woken for a conflicting one either.
     TimedOut(BootTime),
 }
 
@@ -35,6 +37,8 @@ pub(crate) struct LockWaiters {
     waiters: BTreeMap<WaiterId, Waiter>,
     owner_index: BTreeSet<(SessionId, u64, WaiterId)>,
     last_number: u64,
+    /// Concurrent changes of one file share an examination of its queue.
+    examinations: BTreeMap<FileId, Arc<Rounds<(), MetadataError>>>,
 }
 
 impl LockWaiters {
@@ -75,32 +79,49 @@ impl LockWaiters {
         self.waiters.entry(id).and_modify(|waiter| waiter.state = WaiterState::TimedOut(now));
     }
 
-    pub fn remove_abandoned_waiters(&mut self, now: BootTime) {
+    /// Returns the files whose queues have changed.
+    pub fn remove_abandoned_waiters(&mut self, now: BootTime) -> BTreeSet<FileId> {
         let is_abandoned = |_: &WaiterId, waiter: &mut Waiter| matches!(waiter.state, WaiterState::TimedOut(time) if now - time > POSITION_RETENTION);
+        let mut files = BTreeSet::new();
         for (id, Waiter { lock, .. }) in self.waiters.extract_if(.., is_abandoned) {
             self.owner_index.remove(&(lock.session, lock.owner, id));
+            files.insert(id.0);
         }
+        self.examinations.retain(|_, rounds| Arc::strong_count(rounds) > 1);
+        files
     }
 
-    pub fn has_waiters(&self, file: FileId) -> bool {
-        self.waiters.range((file, 0)..=(file, u64::MAX)).next().is_some()
+    /// Returns `None` if `file` has no waiters.
+    pub fn get_examinations(&mut self, file: FileId) -> Option<Arc<Rounds<(), MetadataError>>> {
+        self.waiters.range((file, 0)..=(file, u64::MAX)).next()?;
+        Some(self.examinations.entry(file).or_default().clone())
     }
 
-    /// Wakes, in order of arrival, the waiters that can now succeed. A blocked waiter does not delay later
-    /// ones, because that would add deadlocks that a local file system does not have.
-    pub fn wake_waiters(&mut self, file: FileId, held_locks: &[FileLock]) {
-        let queue = self.waiters.range_mut((file, 0)..=(file, u64::MAX)).map(|(_, waiter)| waiter);
-        let (mut acquiring, others): (Vec<_>, Vec<_>) =
-            queue.partition(|waiter| waiter.state == WaiterState::Acquiring);
-        for waiter in others.into_iter().filter(|waiter| waiter.state == WaiterState::Waiting) {
-            let mut blockers = acquiring.iter().map(|other| &other.lock).chain(held_locks);
-            if !blockers.any(|blocker| is_conflicting(blocker, &waiter.lock))
-                || held_locks.iter().any(|held| is_flock_conversion(held, &waiter.lock))
-            {
+    /// Returns, in order of arrival, either the waiters that are woken or the others.
+    pub fn list_waiters(&self, file: FileId, is_woken: bool) -> Vec<(WaiterId, FileLock)> {
+        let queue = self.waiters.range((file, 0)..=(file, u64::MAX));
+        let selected = queue.filter(|(_, waiter)| (waiter.state == WaiterState::Acquiring) == is_woken);
+        selected.map(|(&id, waiter)| (id, waiter.lock.clone())).collect()
+    }
+
+    /// Wakes, in order of arrival, those of the waiters with `free_locks` that do not conflict with each other. A blocked
+    /// waiter does not delay later ones, because that would add deadlocks that a local file system does not have.
+    pub fn wake_waiters(&mut self, file: FileId, free_locks: Vec<(WaiterId, FileLock)>) {
+        let woken_locks = self.list_waiters(file, true).into_iter().map(|(_, lock)| lock);
+        let (mut shared, mut exclusive): (Vec<_>, Vec<_>) =
+            woken_locks.partition(|lock| lock.kind == LockKind::Shared);
+        for (id, lock) in free_locks {
+            let Some(waiter) = self.waiters.get_mut(&id) else { continue };
+            let is_blocked_by = |locks: &[FileLock]| locks.iter().any(|other| is_conflicting(other, &lock));
+            let is_shared = lock.kind == LockKind::Shared;
+            if is_blocked_by(&exclusive) || (!is_shared && is_blocked_by(&shared)) {
+                continue;
+            }
+            if waiter.state == WaiterState::Waiting {
                 waiter.state = WaiterState::Acquiring;
                 waiter.signal.notify_one();
-                acquiring.push(waiter);
             }
+            if is_shared { shared.push(lock) } else { exclusive.push(lock) }
         }
     }
 

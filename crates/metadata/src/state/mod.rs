@@ -1,6 +1,7 @@
 //! The replicated state machine.
 
 pub(crate) mod file_locks;
+pub(crate) mod lock_index;
 mod replies;
 pub(crate) mod retentions;
 pub(crate) mod sessions;
@@ -17,7 +18,7 @@ pub(crate) use sessions::SessionRecord;
 use stripefs_consensus::{StateMachine, StoreError, Transaction, View, decode_value, encode_value};
 use stripefs_controller_state::FIRST_COMMAND_TAG;
 use stripefs_controller_state::command::timeline::{MIN_SKIPPED_ID_COUNT, has_timeline};
-use stripefs_layout::{ClientId, FileId, SessionId, Timestamp};
+use stripefs_layout::{ClientId, FileId, ServerId, SessionId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
     Create, FileError, Link, MetadataError, OpenSession, PauseMigrations, Rename, RequestId, SetAttributes,
@@ -86,6 +87,10 @@ pub(crate) enum Change {
     RetainFiles(retentions::RetainFiles),
     ReleaseFiles(SessionId),
     SweepRetentions,
+    /// Makes `WouldBlock` the [`LockOutcome`] of a request, even if its lock is free, because an earlier waiter may be
+    /// about to take that.
+    EndLockWait(RequestId),
+    RecordServerCredential(ServerId, String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +133,7 @@ impl Change {
             | Self::PauseMigrations(PauseMigrations { id, .. })
             | Self::SetCopyCount(SetCopyCount { id, .. })
             | Self::StartArchiveAction(StartArchiveAction { id, .. })
+            | Self::EndLockWait(id)
             | Self::SetFileLock { request: SetFileLock { id, .. }, .. } => Some(*id),
             Self::BeginTerm { .. }
             | Self::OpenSession { .. }
@@ -140,6 +146,7 @@ impl Change {
             | Self::RetainFiles(_)
             | Self::ReleaseFiles(_)
             | Self::SweepRetentions
+            | Self::RecordServerCredential(..)
             | Self::SweepClients { .. } => None,
         }
     }
@@ -181,6 +188,7 @@ pub(crate) fn begin_term(
 ) -> Result<CapabilityKey> {
     check_schema(transaction)?;
     SCHEMA.put_row(transaction, &(), &SCHEMA_VERSION);
+    lock_index::migrate_all_locks(transaction)?;
     if let Some(key) = CAPABILITY_KEY.get_row(transaction, &())? {
         skip_ids(transaction, &new_key)?;
         return Ok(key);
@@ -261,6 +269,11 @@ fn apply_change(
         Change::RetainFiles(request) => encode_response(retentions::retain_files(transaction, request)),
         Change::ReleaseFiles(session) => {
             retentions::release_files(transaction, session);
+            Ok(Bytes::new())
+        }
+        Change::EndLockWait(_) => Ok(encode_value(&LockOutcome::Refused(FileError::WouldBlock)).into()),
+        Change::RecordServerCredential(server, name) => {
+            tables::SERVER_CREDENTIALS.put_row(transaction, &server, &name);
             Ok(Bytes::new())
         }
         Change::SweepRetentions => encode_response(retentions::sweep_retentions(transaction)),

@@ -7,7 +7,7 @@ use stripefs_consensus::{Transaction, View};
 use stripefs_layout::{ClientId, FileId, SessionId};
 use stripefs_protocol::metadata::{ClientDescription, MetadataError, OpenSession};
 
-use super::file_locks::{get_file_locks, put_file_locks};
+use super::lock_index::delete_session_locks;
 use super::tables::{LOCKED_FILES, SESSIONS, update_counters};
 use crate::failure::Result;
 
@@ -84,9 +84,7 @@ pub(crate) fn end_session(transaction: &mut dyn Transaction, session: SessionId)
     let mut files = Vec::new();
     let row_count = record.locked_file_count as usize;
     for ((_, file), ()) in LOCKED_FILES.scan_rows(transaction, &session, None, row_count)? {
-        let mut locks = get_file_locks(transaction, file)?;
-        locks.retain(|lock| lock.session != session);
-        put_file_locks(transaction, file, &locks);
+        delete_session_locks(transaction, session, file)?;
         LOCKED_FILES.delete_row(transaction, &(session, file));
         files.push(file);
     }

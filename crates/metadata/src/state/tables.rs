@@ -1,12 +1,15 @@
 //! The rows of the metadata service. Tags from 128 belong to the controller.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Table, Transaction, View};
-use stripefs_layout::{ClientId, FileId, SessionId};
+use stripefs_layout::{ClientId, FileId, ServerId, SessionId};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::FileLock;
 
+use super::lock_index::{ClassKey, OwnerKey};
 use super::replies::{ClientRecord, Reply};
 use super::retentions::RetentionRecord;
 use super::sessions::SessionRecord;
@@ -31,6 +34,7 @@ pub(crate) const ORPHANS: Table<FileId, ()> = Table::new(7);
 pub(crate) const CLIENTS: Table<ClientId, ClientRecord> = Table::new(8);
 pub(crate) const REPLIES: Table<(ClientId, u64), Reply> = Table::new(9);
 pub(crate) const SESSIONS: Table<SessionId, SessionRecord> = Table::new(10);
+/// The locks of schema versions 1 to 3, until they are moved to `OWNED_LOCKS`.
 pub(crate) const FILE_LOCKS: Table<FileId, Vec<FileLock>> = Table::new(11);
 pub(crate) const LOCKED_FILES: Table<(SessionId, FileId), ()> = Table::new(12);
 pub(crate) const CAPABILITY_KEY: Table<(), CapabilityKey> = Table::new(13);
@@ -44,6 +48,13 @@ pub(crate) const QUOTAS: Table<(u8, u64), QuotaRecord> = Table::new(21);
 pub(crate) const CHARGES: Table<FileId, Charge> = Table::new(22);
 /// Directories whose entries above this cookie may have outdated charges.
 pub(crate) const UNCOUNTED_DIRECTORIES: Table<FileId, u64> = Table::new(23);
+pub(crate) const OWNED_LOCKS: Table<OwnerKey, FileLock> = Table::new(30);
+pub(crate) const CLASSIFIED_LOCKS: Table<ClassKey, FileLock> = Table::new(31);
+/// The number of a file's locks in each class that has any.
+pub(crate) const LOCK_CLASSES: Table<FileId, BTreeMap<u16, u32>> = Table::new(32);
+pub(crate) const SESSION_LOCK_COUNTS: Table<(SessionId, FileId), u32> = Table::new(33);
+/// The name in the credential with which each storage server last registered.
+pub(crate) const SERVER_CREDENTIALS: Table<ServerId, String> = Table::new(34);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Counters {

@@ -1,7 +1,9 @@
 //! State machine behaviour that takes days, or a stalled task, to reach through the service, and its formats.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use stripefs_consensus::{MemoryView, Table};
-use stripefs_protocol::metadata::{Attributes, NewFile};
+use stripefs_protocol::metadata::{Attributes, FileLock, LockFamily, LockKind, NewFile};
 use stripefs_schema::Schema;
 
 use super::replies::{CLIENT_RETENTION_SWEEP_COUNT, REPLY_RETENTION_SWEEP_COUNT};
@@ -72,12 +74,8 @@ fn an_idle_client_loses_its_replies_and_later_its_watermark() {
 
 #[test]
 fn a_retention_expires_a_day_after_its_session() {
-    let mut view = MemoryView::default();
+    let (mut view, session) = open_first_session();
     let mut apply_change = |change| apply_in_term(&mut view, 1, change).unwrap();
-    apply_change(build_begin_term(1));
-    let request = OpenSession { client: ClientId(1), description: Default::default() };
-    let session =
-        decode_value(&apply_change(Change::OpenSession { request, credential_name: String::new() })).unwrap();
     apply_change(Change::RetainFiles(retentions::RetainFiles {
         session,
         files: vec![FileId(7)],
@@ -89,6 +87,70 @@ fn a_retention_expires_a_day_after_its_session() {
         assert_eq!(decode_value(&apply_change(Change::SweepRetentions)), Ok(Vec::<SessionId>::new()));
     }
     assert_eq!(decode_value(&apply_change(Change::SweepRetentions)), Ok(vec![session]));
+}
+
+/// Counts the bytes of the rows that are read.
+struct MeteredView(MemoryView, AtomicUsize);
+
+impl View for MeteredView {
+    fn get_value(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.0
+            .get_value(key)
+            .inspect(|value| _ = self.1.fetch_add(value.as_ref().map_or(0, Bytes::len), Relaxed))
+    }
+
+    fn scan_range(
+        &self,
+        range: std::ops::Range<&[u8]>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
+        self.0
+            .scan_range(range, limit)
+            .inspect(|rows| _ = self.1.fetch_add(rows.iter().map(|row| row.1.len()).sum(), Relaxed))
+    }
+}
+
+/// Discards all changes.
+impl Transaction for MeteredView {
+    fn put_value(&mut self, _: Vec<u8>, _: Vec<u8>) {}
+    fn delete_value(&mut self, _: Vec<u8>) {}
+    fn roll_back_command(&mut self) {}
+}
+
+/// Returns a state with one session.
+pub(super) fn open_first_session() -> (MemoryView, SessionId) {
+    let mut view = MemoryView::default();
+    apply_in_term(&mut view, 1, build_begin_term(1)).unwrap();
+    let request = OpenSession { client: ClientId(1), description: Default::default() };
+    let reply = apply_in_term(&mut view, 1, Change::OpenSession { request, credential_name: String::new() });
+    (view, decode_value(&reply.unwrap()).unwrap())
+}
+
+/// Returns whether `lock` on the root directory is granted. Each request has another `number`.
+pub(super) fn request_lock(view: &mut MemoryView, number: u64, lock: FileLock) -> bool {
+    let id = RequestId { client: ClientId(1), number, watermark: number };
+    let request = SetFileLock { id, file: FileId::ROOT, lock, waits: false };
+    let reply = apply_in_term(view, 1, Change::SetFileLock { request, refusal: None });
+    decode_value(&reply.unwrap()) == Ok(LockOutcome::Granted)
+}
+
+#[test]
+fn a_lock_request_does_not_read_the_unrelated_locks_of_its_file() {
+    for kind in [LockKind::Shared, LockKind::Exclusive] {
+        let (mut view, session) = open_first_session();
+        let build_lock = |owner| {
+            let range = if kind == LockKind::Shared { 0..u64::MAX } else { owner..owner + 1 };
+            FileLock { session, owner, pid: 1, family: LockFamily::Fcntl, kind, range }
+        };
+        assert!((1..2000).all(|owner| request_lock(&mut view, owner, build_lock(owner))));
+        let mut view = MeteredView(view, AtomicUsize::new(0));
+        for lock in [build_lock(0), FileLock { kind: LockKind::Unlock, ..build_lock(1000) }] {
+            assert!(
+                file_locks::set_file_lock(&mut view, FileId::ROOT, lock).is_ok_and(|is_granted| is_granted)
+            );
+        }
+        assert!(view.1.into_inner() < 1000);
+    }
 }
 
 #[test]
@@ -106,7 +168,7 @@ fn commands_and_rows_keep_their_encoding() {
     let table_count = add_tables! {
         SCHEMA LEADER_TERM COUNTERS INODES ENTRIES EXTRA_LINKS EXTENDED_ATTRIBUTES ORPHANS CLIENTS REPLIES
         SESSIONS FILE_LOCKS LOCKED_FILES CAPABILITY_KEY QUOTA_COUNT QUOTAS CHARGES UNCOUNTED_DIRECTORIES
-        RETENTIONS RETAINED_FILES
+        RETENTIONS RETAINED_FILES OWNED_LOCKS CLASSIFIED_LOCKS LOCK_CLASSES SESSION_LOCK_COUNTS SERVER_CREDENTIALS
     };
     assert_eq!(
         table_count,

@@ -132,3 +132,42 @@ async fn an_expired_holder_keeps_its_lock_until_its_last_write_has_timed_out() {
     }
     assert!(start.elapsed() > SESSION_TIMEOUT + WRITE_ATTEMPT_LIFETIME);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_waiter_is_not_overtaken_between_two_of_its_requests() {
+    let fixture = Fixture::start();
+    let [holder, early, late] = open_sessions(&fixture).await;
+    set_lock(&fixture, build_flock(holder, Exclusive)).await.unwrap();
+    let timed_out = wait_for_lock(&fixture, build_flock(early, Exclusive));
+    sleep(SECOND / 100).await;
+    let late_result = wait_for_lock(&fixture, build_flock(late, Exclusive));
+    assert_refused(timed_out.await, FileError::WouldBlock);
+    set_lock(&fixture, build_flock(holder, Unlock)).await.unwrap();
+    assert_refused(late_result.await, FileError::WouldBlock);
+    wait_for_lock(&fixture, build_flock(early, Exclusive)).await.unwrap();
+
+    // `late` does not ask again, and loses its position.
+    set_lock(&fixture, build_flock(early, Unlock)).await.unwrap();
+    sleep(SECOND / 2).await;
+    wait_for_lock(&fixture, build_flock(holder, Exclusive)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn thousands_of_waiters_for_the_last_of_many_locks_do_not_occupy_the_leader() {
+    let fixture = Fixture::start();
+    let [holder, waiter, _] = open_sessions(&fixture).await;
+    for offset in (0..=32_000).step_by(2) {
+        set_lock(&fixture, build_lock(holder, Exclusive, offset..offset + 1)).await.unwrap();
+    }
+    let start_time = std::time::Instant::now();
+    let waits = (2..4000).map(|owner| {
+        let id = RequestId { client: stripefs_layout::ClientId(owner), number: 0, watermark: 0 };
+        let lock = FileLock { owner, ..build_lock(waiter, Exclusive, 32_000..32_001) };
+        fixture.call(SetFileLock { id, file: ROOT, lock, waits: true })
+    });
+    for result in futures::future::join_all(waits).await {
+        assert_refused(result, FileError::WouldBlock);
+    }
+    // This takes a fraction of a second. Comparing all waiters with all locks for each request takes minutes.
+    assert!(start_time.elapsed() < 30 * SECOND);
+}

@@ -161,3 +161,19 @@ async fn new_files_inherit_the_striping_that_the_owner_set() {
     let report = fixture.call(GetStriping { file }).await.unwrap();
     assert!(matches!(report, StripingReport::File { striping, .. } if striping == expected));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_with_deep_paths_has_a_bounded_size() {
+    let fixture = Fixture::start();
+    let mut directory = ROOT;
+    for _ in 0..40 {
+        directory = fixture.create_directory(directory, &"d".repeat(255)).await;
+    }
+    let file = fixture.create_file(directory, "file").await;
+    let paths = fixture.call(GetPaths { files: vec![file; 2048] }).await.unwrap();
+    assert!(stripefs_protocol::Frame::encode(&paths).get_size() < stripefs_rpc::MAX_HEADER_SIZE);
+    let path = paths[0].as_ref().unwrap();
+    assert!(path.starts_with(b".../d") && path.ends_with(b"d/file"));
+    let error = fixture.call(GetPaths { files: vec![file; 2049] }).await.unwrap_err();
+    assert!(error.to_string().contains("file count 2049 exceeds the limit"), "{error}");
+}

@@ -382,3 +382,28 @@ async fn a_deposed_leader_answers_a_waiting_request_at_once() {
     assert!(matches!(result, Err(MetadataError::NotLeader { .. })), "{result:?}");
     assert!(deposition_time.elapsed() < SECOND / 10, "{:?}", deposition_time.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_client_is_asked_about_a_lock_that_a_late_request_has_taken() {
+    for is_open in [false, true] {
+        let fixture = Fixture::start();
+        let (file, session) = (fixture.create_file(ROOT, "file").await, fixture.open_session(1).await);
+        let mut renewal = fixture.reassert_locks(session, &[]).await.unwrap();
+        if is_open {
+            open_file(&fixture, session, file, 4).await;
+        } else {
+            let (session, mode) = (Some(session), AccessMode::Read);
+            fixture
+                .call(GetLayout { session, file, mode, write_range: None, failures: Vec::new() })
+                .await
+                .unwrap();
+        }
+        fixture.unlink_file(ROOT, "file").await;
+        for _ in 0..4 {
+            let build_release = |&file| LayoutLockUpdate { file, lock: None, page_lease: None };
+            let updates: Vec<_> = renewal.unsettled_files.iter().map(build_release).collect();
+            renewal = renew_session(&fixture, session, &renewal, &updates).await;
+        }
+        assert!(is_deleted_soon(&fixture, file).await);
+    }
+}

@@ -165,6 +165,12 @@ pub struct GetPaths {
     pub files: Vec<FileId>,
 }
 
+impl GetPaths {
+    pub const MAX_FILE_COUNT: usize = 2048;
+    /// Linux's `PATH_MAX`. Of a longer path, the reply has `...` and the last components.
+    pub const LENGTH_LIMIT: usize = 4096;
+}
+
 /// Moves a file to other servers, as far as `placement` allows any.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StartMigration {

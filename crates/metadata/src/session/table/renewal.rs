@@ -202,6 +202,16 @@ impl SessionTable {
         Ok(())
     }
 
+    /// Asks the client later whether it needs its lock on `file`, unless it sends an update by itself. The network may
+    /// have delivered the request for that lock after the file's close.
+    pub fn verify_lock(&mut self, id: SessionId, file: FileId) {
+        self.sessions.entry(id).and_modify(|session| session.request_later_update(file));
+    }
+
+    pub fn get_lock_mode(&self, id: SessionId, file: FileId) -> Option<AccessMode> {
+        self.locks.get_lock(file, Holder::Session(id)).map(|lock| lock.mode)
+    }
+
     /// Returns whether the session has `file` open for writing. A lock from an earlier leader or session
     /// may still be on its way here, so the first attempt asks the client instead of refusing.
     pub fn check_write_access(

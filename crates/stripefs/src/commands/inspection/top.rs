@@ -7,11 +7,12 @@ use clap::{Args, ValueEnum};
 use console::Term;
 use serde_json::{Value, json};
 use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_cli_common::named_file::NamedFile;
 use stripefs_client::Administration;
 use stripefs_layout::{FileId, SessionId};
 use stripefs_protocol::metadata::{
-    Activity, ActivityGroup, ActivityGrouping, ActivityOrder, ActivitySummary, GetActivity, GetPaths,
-    ListClients, REPORT_INTERVAL,
+    Activity, ActivityGroup, ActivityGrouping, ActivityOrder, ActivitySummary, GetActivity, ListClients,
+    REPORT_INTERVAL,
 };
 use stripefs_terminal::output::{escape_text, format_table, print_json, print_line};
 use stripefs_terminal::size::format_size;
@@ -115,9 +116,8 @@ impl TopArguments {
             }
             Grouping::User => ids.filter_map(|id| Some((id, find_user_name(id.try_into().ok()?)?))).collect(),
             Grouping::File => {
-                let paths =
-                    administration.call(GetPaths { files: ids.clone().map(FileId).collect() }).await?;
-                ids.zip(paths).filter_map(|(id, path)| Some((id, path?.into()))).collect()
+                let files = NamedFile::look_up_all(administration, ids.map(FileId).collect()).await?;
+                files.into_iter().filter_map(|named| Some((named.file.0, named.path?.into()))).collect()
             }
             Grouping::Job => Names::new(),
         };
