@@ -15,14 +15,15 @@ use crate::accounting::RequestClass;
 use crate::convert::*;
 use crate::kernel_inode::LOCK_ATTRIBUTE;
 use crate::operations::{FileSystem, WriteRequest, to_lock_range};
-use crate::reply::{ExtendedAttributeReply, Respond};
+use crate::reply::{ExtendedAttributeReply, NewHandle, Respond};
 use crate::request::RequestRunner;
 use crate::request_buffers::RequestBuffers;
 
 /// The kernel lowers this to `fs.fuse.max_pages_limit`, which is 1 MiB unless an administrator raises it.
 const MAX_REQUEST_SIZE: u32 = 8 << 20;
-/// Bounds the write-backs of mappings and the releases that are in flight.
-const MAX_BACKGROUND_REQUEST_COUNT: u16 = 256;
+/// Bounds the asynchronous calls, write-backs and releases in flight. Those that wait for one unreachable file delay
+/// all others once they reach it.
+const MAX_BACKGROUND_REQUEST_COUNT: u16 = 8192;
 /// A default ACL replaces the umask, so the metadata service applies either.
 pub(crate) const ACL_FLAGS: InitFlags = InitFlags::FUSE_POSIX_ACL.union(InitFlags::FUSE_DONT_MASK);
 
@@ -299,9 +300,15 @@ impl Filesystem for Dispatcher {
     }
 
     fn release(
-        &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        &self, request: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
+        if let Some(preparation) = self.file_system.prepare_release(handle) {
+            return run!(self, request, reply, |file_system, _| {
+                let _pending_release = preparation.await;
+                file_system.release(handle)
+            });
+        }
         reply.respond(self.runner.run_in_runtime(|| self.file_system.release(handle)));
     }
 
@@ -314,7 +321,7 @@ impl Filesystem for Dispatcher {
 
     fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         run!(self, request, reply, |file_system, caller| {
-            Ok(file_system.open_directory(caller, to_file_id(node)))
+            Ok(NewHandle { handle: file_system.open_directory(caller, to_file_id(node)), keeps_pages: false })
         });
     }
 

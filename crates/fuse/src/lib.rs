@@ -8,6 +8,7 @@
 //! (library calls) and `reply`. `kernel_inode` handles the size and the pages that the kernel caches
 //! despite direct I/O, and `inspection` reads from `/proc` what a request omits.
 
+mod abandoned_pages;
 mod accounting;
 pub mod control;
 mod convert;
@@ -32,6 +33,7 @@ mod session_threads;
 mod task;
 mod worker;
 
+pub use abandoned_pages::drop_abandoned_pages;
 pub use accounting::RequestMetrics;
 pub use device::KernelFeatures;
 pub use mount::{Mount, MountError};

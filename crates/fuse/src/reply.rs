@@ -22,6 +22,24 @@ const FRAGMENT_SIZE: u32 = 4096;
 /// Files are not preallocated, so `statfs` reports a constant that no program takes for scarce.
 const FREE_FILE_COUNT: u64 = 1 << 30;
 
+pub(crate) struct NewHandle {
+    pub(crate) handle: FileHandle,
+    /// Otherwise the kernel writes back and drops all pages of the file.
+    pub(crate) keeps_pages: bool,
+}
+
+impl NewHandle {
+    /// For the mount's own open. No request has this ID, so its release changes nothing.
+    pub(crate) const OWN: Self = Self { handle: FileHandle(0), keeps_pages: true };
+
+    fn get_flags(&self) -> FopenFlags {
+        let mut flags = FILE_OPEN_FLAGS;
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, self.keeps_pages);
+        flags.set(FopenFlags::FOPEN_NOFLUSH, self.handle == Self::OWN.handle);
+        flags
+    }
+}
+
 pub(crate) trait Respond: Send + 'static {
     type Value: Send;
 
@@ -57,9 +75,9 @@ implement_respond! {
     ReplyStatx: |reply, attributes: FileAttr| {
         reply.statx(&CACHE_TIMEOUT, &StatxAttr { btime: Some(attributes.crtime), ..attributes.into() })
     };
-    ReplyOpen: |reply, handle: FileHandle| reply.opened(handle, FILE_OPEN_FLAGS);
-    ReplyCreate: |reply, (attributes, handle): (FileAttr, FileHandle)| {
-        reply.created(&CACHE_TIMEOUT, &attributes, NODE_GENERATION, handle, FILE_OPEN_FLAGS)
+    ReplyOpen: |reply, new: NewHandle| reply.opened(new.handle, new.get_flags());
+    ReplyCreate: |reply, (attributes, new): (FileAttr, NewHandle)| {
+        reply.created(&CACHE_TIMEOUT, &attributes, NODE_GENERATION, new.handle, new.get_flags())
     };
     ReplyDirectory: |reply, listing: Listing| send_listing(reply, &listing);
     ReplyStatfs: |reply, capacity: Capacity| send_capacity(reply, &capacity);

@@ -3,8 +3,11 @@
 //! Segment 0 holds only the file's header. Free lists are not stored, but rebuilt from the blocks' headers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io;
+use std::mem::offset_of;
 use std::os::fd::BorrowedFd;
+use std::os::unix::fs::FileExt;
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
@@ -157,6 +160,33 @@ impl Segment {
 fn compute_block_size(payload_length: usize) -> usize {
     let size = size_of::<BlockHeader>() + payload_length;
     size.next_multiple_of((size.next_power_of_two() / 16).max(BLOCK_ALIGNMENT))
+}
+
+/// Copies the blocks of `kind` that hold at most `max_length` bytes, without their headers. It maps nothing.
+pub(crate) fn read_payloads(file: &File, kind: u32, max_length: usize) -> io::Result<Vec<Vec<u8>>> {
+    let mut payloads = Vec::new();
+    for start in (SEGMENT_SIZE as u64..file.metadata()?.len()).step_by(SEGMENT_SIZE) {
+        let read_field = |offset: usize| {
+            let mut bytes = [0; 4];
+            file.read_exact_at(&mut bytes, start + offset as u64).map(|()| u32::from_ne_bytes(bytes) as usize)
+        };
+        let block_size = read_field(offset_of!(SegmentHeader, block_size))?;
+        if !(BLOCK_ALIGNMENT..=compute_block_size(max_length)).contains(&block_size) {
+            continue;
+        }
+        let length = block_size * read_field(offset_of!(SegmentHeader, block_count))?;
+        let mut blocks = vec![0; length.min(SEGMENT_SIZE - BLOCK_ALIGNMENT)];
+        file.read_exact_at(&mut blocks, start + BLOCK_ALIGNMENT as u64)?;
+        let has_kind =
+            |block: &&[u8]| block[offset_of!(BlockHeader, kind)..].starts_with(&kind.to_ne_bytes());
+        payloads.extend(
+            blocks
+                .chunks_exact(block_size)
+                .filter(has_kind)
+                .map(|block| block[size_of::<BlockHeader>()..].to_vec()),
+        );
+    }
+    Ok(payloads)
 }
 
 #[derive(Default)]

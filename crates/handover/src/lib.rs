@@ -6,6 +6,7 @@
 mod blocks;
 mod format;
 mod mapping;
+mod observer;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -22,6 +23,7 @@ pub use crate::blocks::MAX_RECORD_SIZE;
 use crate::blocks::{Allocator, Block, SEGMENT_SIZE};
 pub use crate::format::{FORMAT_VERSION, StoreError};
 use crate::mapping::Mapping;
+pub use crate::observer::Observer;
 
 /// The numbers are part of the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +41,8 @@ pub enum RecordKind {
     AppendOffsets = 11,
     RingPosition = 12,
     UnfinishedRequest = 16,
+    DeferredPage = 20,
+    PageState = 21,
 }
 
 /// A value that a [`Record`] can hold. Its encoding has at most [`MAX_RECORD_SIZE`] bytes.
@@ -137,9 +141,16 @@ impl Store {
 
     /// Returns the predecessor's records of one kind, in no particular order. A second call returns none.
     pub fn take_records<T: Persistent>(&self) -> Result<Vec<(Record<T>, T)>, StoreError> {
+        self.take_record_prefixes()
+    }
+
+    /// Like [`Self::take_records`], but decodes only `P`, the first fields of each value.
+    pub fn take_record_prefixes<T: Persistent, P: DeserializeOwned>(
+        &self,
+    ) -> Result<Vec<(Record<T>, P)>, StoreError> {
         let blocks = self.0.recovered_blocks.lock().remove(&(T::KIND as u32)).unwrap_or_default();
         let values = blocks.iter().map(|block| postcard::from_bytes(block.get_payload()));
-        let values: Vec<T> = values
+        let values: Vec<P> = values
             .collect::<Result<_, _>>()
             .map_err(|error| StoreError::Malformed(format!("a record of kind {:?}: {error}", T::KIND)))?;
         let create_record = |block| Record { store: self.clone(), block, value_type: PhantomData };

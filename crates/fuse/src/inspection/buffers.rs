@@ -8,7 +8,7 @@ use super::Thread;
 /// The default of `fs.fuse.max_pages_limit`.
 pub(super) const REQUEST_PAGE_COUNT: u64 = 256;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Buffer {
     pub(super) address: u64,
     pub(super) length: u64,
@@ -23,7 +23,12 @@ pub(super) fn fits_one_request(buffers: impl IntoIterator<Item = Buffer>) -> boo
 
 /// Reads the 64-bit `iovec` array of `array.length` elements, unless it is too long for one request. It blocks.
 pub(super) fn read_buffers(thread: Thread, array: Buffer) -> Option<Vec<Buffer>> {
-    (array.length <= REQUEST_PAGE_COUNT).then_some(())?;
+    read_vector(thread, array, REQUEST_PAGE_COUNT)
+}
+
+/// Like [`read_buffers`], for an array of up to `max_length` elements.
+pub(super) fn read_vector(thread: Thread, array: Buffer, max_length: u64) -> Option<Vec<Buffer>> {
+    (array.length <= max_length).then_some(())?;
     let mut elements = vec![[[0; 8]; 2]; array.length as usize];
     let memory = File::open(thread.find_path("mem")?).ok()?;
     memory.read_exact_at(elements.as_flattened_mut().as_flattened_mut(), array.address).ok()?;

@@ -5,6 +5,7 @@
 
 mod buffers;
 mod descriptor_scan;
+mod mappings;
 mod ring;
 mod status;
 mod system_call;
@@ -222,7 +223,7 @@ impl Thread {
     pub(crate) async fn find_origin(self, transfer: Transfer) -> Option<Origin> {
         let call = SystemCall::read(self, Duration::ZERO).await;
         match (&call, transfer.direction) {
-            (Some(SystemCall::Read { descriptor, uses_position }), Direction::Read)
+            (Some(SystemCall::Read { descriptor, uses_position, .. }), Direction::Read)
             | (Some(SystemCall::Write { descriptor, uses_position, .. }), Direction::Write)
                 if self.has_descriptor(*descriptor, transfer) =>
             {

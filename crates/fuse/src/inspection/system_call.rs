@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use super::buffers::{Buffer, fits_one_request, read_buffers};
+use super::mappings::ReadArguments;
 use super::{Thread, Transfer, WriteCall};
 
 /// The caller sleeps right after it has queued its request, unless the thread that it woke has preempted it.
@@ -73,6 +74,7 @@ const FIRST_X32_NUMBER: libc::c_long = 0x4000_0000;
 pub(super) enum SystemCall {
     Read {
         descriptor: i32,
+        arguments: Option<ReadArguments>,
         uses_position: bool,
     },
     Write {
@@ -145,7 +147,11 @@ impl Abi {
             || [self.reads[4], self.pwritev2].contains(&number)
                 && arguments[3] == u64::MAX >> (64 - 8 * self.pointer_size);
         Some(match number {
-            _ if self.reads.contains(&number) => SystemCall::Read { descriptor, uses_position },
+            _ if self.reads.contains(&number) => SystemCall::Read {
+                arguments: ReadArguments::decode_call(number, arguments),
+                descriptor,
+                uses_position,
+            },
             _ if self.writes.contains(&number) => SystemCall::Write { descriptor, flags: 0, uses_position },
             _ if number == self.pwritev2 => {
                 SystemCall::Write { descriptor, flags: arguments[5] as i32, uses_position }

@@ -134,6 +134,21 @@ impl Connection {
         .await
     }
 
+    /// Makes the kernel write back all dirty pages, and keep them. See [`is_own_thread`] for the open.
+    pub(super) async fn sync_pages(self: &Arc<Self>, call: OwnCall) -> io::Result<()> {
+        self.start_own_call(call, |directory, name| {
+            let file =
+                rustix::fs::openat(directory, name, rustix::fs::OFlags::NONBLOCK, rustix::fs::Mode::empty())?;
+            let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+                | libc::SYNC_FILE_RANGE_WRITE
+                | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+            // SAFETY: the call has no preconditions.
+            let result = unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) };
+            (result == 0).then_some(()).ok_or_else(io::Error::last_os_error)
+        })
+        .await
+    }
+
     fn start_own_call<T: Send + 'static>(
         self: &Arc<Self>,
         call: OwnCall,
@@ -149,6 +164,12 @@ impl Connection {
         });
         async move { task.await? }
     }
+}
+
+/// Returns whether a request comes from this process, whose opens need no handle.
+pub(crate) fn is_own_thread(thread_id: u32) -> bool {
+    // SAFETY: the signal 0 only checks that the process has this thread.
+    unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), thread_id, 0) == 0 }
 }
 
 /// A secret name, which resolves until it is dropped.

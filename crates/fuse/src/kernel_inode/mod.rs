@@ -8,8 +8,13 @@
 //! the interface of the requests. `users` has the one exception, the inflated size of a file that concurrent writers extend.
 
 mod connection;
+mod deferred_pages;
+mod eviction;
 mod growth;
+mod invalidation;
+mod mapped_buffers;
 mod page_copies;
+mod page_recovery;
 mod pages;
 mod parking;
 mod secret_directory;
@@ -18,6 +23,7 @@ mod table;
 mod truncation;
 mod updates;
 mod users;
+mod write_backs;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -30,8 +36,9 @@ use stripefs_client::{Attributes, Client, File, FileId, PageLease};
 use stripefs_handover::{Record, Store};
 use tokio::sync::{Notify, watch};
 
-pub(crate) use self::connection::{Connection, LOCK_ATTRIBUTE};
-pub(crate) use self::page_copies::PageCopy;
+pub(crate) use self::connection::{Connection, LOCK_ATTRIBUTE, is_own_thread};
+pub(crate) use self::invalidation::ChangeExtent;
+pub(crate) use self::page_recovery::{PageState, restore_pages};
 use self::pages::Pages;
 pub(crate) use self::secret_directory::{DirectoryReference, SECRET_DIRECTORY, SecretDirectory};
 pub(crate) use self::state::{AppendRecord, LockHolder, WritePosition};
@@ -39,6 +46,8 @@ use self::state::{CacheState, INFLATED_SIZE, LOCK_TIMEOUT, ReplyCondition, Versi
 pub(crate) use self::table::InodeTable;
 use self::updates::RecallHandler;
 pub(crate) use self::users::{HandleUse, Writer};
+#[cfg(test)]
+pub(crate) use self::{deferred_pages::DeferredPage, page_copies::PageCopy};
 use crate::convert::to_errno;
 
 type Result<T> = std::result::Result<T, Errno>;
@@ -151,12 +160,10 @@ impl KernelInode {
         self.state.lock().restore_append_offsets(record, value);
     }
 
-    /// Drops the pages and replaces the size that an earlier worker has left. It must precede the first handle.
+    /// Replaces the size that an earlier worker has left. It must precede the first handle.
     pub(crate) fn reset_kernel_cache(self: &Arc<Self>) {
         self.change_state(|state| state.forget_kernel_state(Instant::now()));
         self.has_had_locks.store(true, Ordering::SeqCst);
-        let inode = self.clone();
-        tokio::spawn(async move { inode.invalidate_unlocked_pages().await });
     }
 
     /// The next open drops the pages that remain after the last handle.
@@ -165,7 +172,7 @@ impl KernelInode {
             state.remove_handle(usage);
             if !state.has_handles() {
                 self.release_lease();
-                self.pages.lock().remove_copies();
+                self.remove_page_copies();
             }
         });
     }
@@ -216,7 +223,9 @@ impl KernelInode {
     /// Precedes the reply to a direct read, so that no later call ends the file before the bytes up to `end`.
     pub(crate) async fn prepare_read_reply(self: &Arc<Self>, end: u64) -> Result<()> {
         match self.change_state(|state| state.prepare_read_reply(end)) {
-            Some(version) => self.wait_for_version(version).await,
+            Some(version) => {
+                self.run_unless_queue_is_full(self.wait_for_version(version)).await.unwrap_or(Ok(()))
+            }
             None => Ok(()),
         }
     }
@@ -240,6 +249,8 @@ impl KernelInode {
 
     /// Precedes the reply to a probe of the file's capabilities, with which the kernel begins a size change.
     pub(crate) async fn prepare_size_change(self: &Arc<Self>) -> Result<()> {
+        // During a truncate the kernel holds write-backs, so a dirty page would block the recall of another mount's.
+        self.write_back_stores(0..u64::MAX).await;
         self.change_state(CacheState::begin_probe);
         let _probe = PendingProbe(self);
         self.wait_for_true_size().await
@@ -412,8 +423,8 @@ impl PendingWrite<'_> {
     pub(crate) async fn complete_write(mut self, range: Range<u64>) {
         let (inode, id) = (self.inode, self.id);
         // The kernel drops only the pages at its own offset, and before Linux 6.12 only before the write.
-        inode.invalidate_pages(range.clone()).await;
-        inode.prepare_extension(range.end).await;
+        inode.invalidate_written_pages(range.clone()).await;
+        inode.run_unless_queue_is_full(inode.prepare_extension(range.end)).await;
         if let Some(size) =
             inode.run_after_truncations(range.end, |state| state.prepare_write_reply(id)).await
             && let Err(error) = inode.send_size(size).await

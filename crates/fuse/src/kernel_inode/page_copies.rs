@@ -4,20 +4,28 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use serde::{Deserialize, Serialize};
-use stripefs_client::{Bytes, FileId};
+use stripefs_client::{Bytes, FileId, PageOrigin};
 use stripefs_handover::{Persistent, Record, RecordKind, Store};
 
 /// The number of copies in this process.
 static COPY_COUNT: AtomicUsize = AtomicUsize::new(0);
+/// Orders the fills and write-backs of all files and workers.
+static LAST_SERIAL_NUMBER: AtomicU64 = AtomicU64::new(0);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PageCopyKey {
+    pub(super) file: FileId,
+    offset: u64,
+    serial_number: u64,
+}
 
 /// It is persistent because a dirty page outlives the worker.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PageCopy {
-    pub(crate) file: FileId,
-    offset: u64,
+    key: PageCopyKey,
     /// Without its trailing zeros.
     data: Bytes,
 }
@@ -28,8 +36,10 @@ impl Persistent for PageCopy {
 
 struct Entry {
     record: Record<PageCopy>,
-    /// The value of `PageCopies::serial_number` when the page was last filled or written back.
+    /// The value of `LAST_SERIAL_NUMBER` when the page was last filled or written back.
     serial_number: u64,
+    /// See [`PageOrigin::loss_count`].
+    loss_count: Option<u64>,
 }
 
 impl Drop for Entry {
@@ -43,7 +53,6 @@ pub(super) struct PageCopies {
     file: FileId,
     page_size: usize,
     entries: BTreeMap<u64, Entry>,
-    serial_number: u64,
     /// Where the next eviction begins.
     eviction_offset: u64,
 }
@@ -58,58 +67,101 @@ pub(super) fn get_copy_count() -> usize {
     COPY_COUNT.load(Ordering::Relaxed)
 }
 
+/// Returns the ranges in which `data` differs from `original`, which has the same length.
+pub(super) fn list_changes(original: &[u8], data: &[u8]) -> Vec<Range<usize>> {
+    let find_next = |start: usize, is_equal: bool| {
+        let mut pairs = original[start..].iter().zip(&data[start..]);
+        pairs.position(|(old, new)| (old == new) == is_equal).map(|index| start + index)
+    };
+    let (mut changes, mut end) = (Vec::new(), 0);
+    while let Some(start) = find_next(end, false) {
+        end = find_next(start, true).unwrap_or(data.len());
+        changes.push(start..end);
+    }
+    changes
+}
+
 impl PageCopies {
     pub(super) fn new(file: FileId, page_size: usize) -> Self {
-        Self { file, page_size, entries: BTreeMap::new(), serial_number: 0, eviction_offset: 0 }
+        Self { file, page_size, entries: BTreeMap::new(), eviction_offset: 0 }
     }
 
     pub(super) fn get_count(&self) -> usize {
         self.entries.len()
     }
 
-    pub(super) fn restore_copy(&mut self, record: Record<PageCopy>, copy: &PageCopy) {
-        self.insert_entry(copy.offset, record);
+    /// A page can have two copies, if the predecessor was still freeing those from before the file's last close.
+    pub(super) fn restore_copy(
+        &mut self,
+        record: Record<PageCopy>,
+        PageCopyKey { offset, serial_number, .. }: PageCopyKey,
+    ) {
+        LAST_SERIAL_NUMBER.fetch_max(serial_number, Ordering::Relaxed);
+        if self.entries.get(&offset).is_none_or(|entry| entry.serial_number < serial_number) {
+            self.insert_entry(offset, Entry { record, serial_number, loss_count: None });
+        }
     }
 
-    fn insert_entry(&mut self, offset: u64, record: Record<PageCopy>) {
+    fn insert_entry(&mut self, offset: u64, entry: Entry) {
         COPY_COUNT.fetch_add(1, Ordering::Relaxed);
-        self.entries.insert(offset, Entry { record, serial_number: self.serial_number });
+        self.entries.insert(offset, entry);
+    }
+
+    /// Records that a read has filled the pages of `range` with `data`, followed by zeros.
+    pub(super) fn record_fill(
+        &mut self,
+        store: &Store,
+        range: Range<u64>,
+        data: &Bytes,
+        loss_count: Option<u64>,
+    ) {
+        self.record_write_back(store, range.clone(), data);
+        self.entries.range_mut(range).for_each(|(_, entry)| entry.loss_count = loss_count);
     }
 
     /// Records that the pages of `range` hold `data`, followed by zeros.
-    pub(super) fn record_pages(&mut self, store: &Store, range: Range<u64>, data: &Bytes) {
-        self.serial_number += 1;
+    pub(super) fn record_write_back(&mut self, store: &Store, range: Range<u64>, data: &Bytes) {
+        let serial_number = LAST_SERIAL_NUMBER.fetch_add(1, Ordering::Relaxed) + 1;
         for offset in range.clone().step_by(self.page_size) {
             let start = ((offset - range.start) as usize).min(data.len());
             let page = &data[start..(start + self.page_size).min(data.len())];
             let length = page.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1);
-            let copy = PageCopy { file: self.file, offset, data: data.slice(start..start + length) };
+            let key = PageCopyKey { file: self.file, offset, serial_number };
+            let copy = PageCopy { key, data: data.slice(start..start + length) };
             match self.entries.get_mut(&offset) {
                 Some(entry) => {
                     entry.record.update(&copy);
-                    entry.serial_number = self.serial_number;
+                    entry.serial_number = serial_number;
                 }
-                None => self.insert_entry(offset, store.insert(&copy)),
+                None => self.insert_entry(
+                    offset,
+                    Entry { record: store.insert(&copy), serial_number, loss_count: None },
+                ),
             }
         }
     }
 
-    /// Returns the ranges of `data` that differ from the copies. A page without a copy differs entirely.
-    pub(super) fn list_changes(&self, offset: u64, data: &[u8]) -> Vec<Range<usize>> {
-        let mut changes: Vec<Range<usize>> = Vec::new();
+    /// Returns the copies of the dirty pages `data`. A page without a copy differs entirely.
+    pub(super) fn read_origin(&self, offset: u64, data: &[u8]) -> PageOrigin {
+        let (mut original, mut loss_counts) = (Vec::with_capacity(data.len()), Vec::new());
         for (start, page) in (0..).step_by(self.page_size).zip(data.chunks(self.page_size)) {
-            let copy = self.entries.get(&(offset + start as u64)).map(|entry| entry.record.read().data);
-            for (index, byte) in page.iter().enumerate() {
-                if copy.as_ref().is_some_and(|copy| copy.get(index).unwrap_or(&0) == byte) {
-                    continue;
+            match self.entries.get(&(offset + start as u64)) {
+                Some(entry) => {
+                    original.extend_from_slice(&entry.record.read().data);
+                    original.resize(start + page.len(), 0);
+                    loss_counts.push(entry.loss_count);
                 }
-                match changes.last_mut().filter(|change| change.end == start + index) {
-                    Some(change) => change.end += 1,
-                    None => changes.push(start + index..start + index + 1),
-                }
+                None => original.extend(page.iter().map(|byte| !byte)),
             }
         }
-        changes
+        PageOrigin { data: original.into(), loss_count: loss_counts.into_iter().min().flatten() }
+    }
+
+    /// Returns the part of `range` from its first copy to its last.
+    pub(super) fn find_span(&self, range: &Range<u64>) -> Range<u64> {
+        let mut offsets =
+            self.entries.range(range.start..range.end.max(range.start)).map(|(offset, _)| *offset);
+        offsets.next().zip(offsets.next_back()).map_or(0..0, |(first, last)| first..last)
     }
 
     /// Chooses up to `count` copies, in a cycle through the file.
@@ -117,7 +169,7 @@ impl PageCopies {
         let start = *self.entries.range(self.eviction_offset..).chain(&self.entries).next()?.0;
         let end = self.entries.range(start..).take(count).last()?.0 + self.page_size as u64;
         self.eviction_offset = end;
-        Some(Eviction { range: start..end, serial_number: self.serial_number })
+        Some(Eviction { range: start..end, serial_number: LAST_SERIAL_NUMBER.load(Ordering::Relaxed) })
     }
 
     /// Keeps the copies of the pages that the kernel has read again.
@@ -126,8 +178,8 @@ impl PageCopies {
         self.entries.extract_if(eviction.range.clone(), is_obsolete).for_each(drop);
     }
 
-    pub(super) fn clear(&mut self) {
-        self.entries.clear();
+    pub(super) fn take_all(&mut self) -> Self {
+        std::mem::replace(self, Self::new(self.file, self.page_size))
     }
 }
 
@@ -140,16 +192,17 @@ mod tests {
     fn create_copies() -> (Store, PageCopies) {
         let store = Store::recover(SharedMemory::create().unwrap()).unwrap();
         let mut copies = PageCopies::new(FileId(7), 4);
-        copies.record_pages(&store, 4..16, &Bytes::from_static(b"abcdef"));
+        copies.record_fill(&store, 4..16, &Bytes::from_static(b"abcdef"), None);
         (store, copies)
     }
 
     #[test]
     fn only_changed_bytes_and_unknown_pages_are_listed() {
         let (_, copies) = create_copies();
-        assert_eq!(copies.list_changes(4, b"abcdef\0\0\0\0"), []);
-        assert_eq!(copies.list_changes(4, b"AbcDEf\0!\0"), [0..1, 3..5, 7..8]);
-        assert_eq!(copies.list_changes(0, b"\0\0\0\0abc\0"), [0..4, 7..8]);
+        let compare_pages = |offset, data: &[u8]| list_changes(&copies.read_origin(offset, data).data, data);
+        assert_eq!(compare_pages(4, b"abcdef\0\0\0\0"), []);
+        assert_eq!(compare_pages(4, b"AbcDEf\0!\0"), [0..1, 3..5, 7..8]);
+        assert_eq!(compare_pages(0, b"\0\0\0\0abc\0"), [0..4, 7..8]);
     }
 
     #[test]
@@ -157,7 +210,7 @@ mod tests {
         let (store, mut copies) = create_copies();
         let eviction = copies.begin_eviction(2).unwrap();
         assert_eq!(eviction.range, 4..12);
-        copies.record_pages(&store, 8..12, &Bytes::from_static(b"next"));
+        copies.record_fill(&store, 8..12, &Bytes::from_static(b"next"), None);
         copies.end_eviction(eviction);
         assert_eq!(Vec::from_iter(copies.entries.keys()), [&8, &12]);
         let ranges = [(); 2].map(|()| copies.begin_eviction(2).unwrap().range);

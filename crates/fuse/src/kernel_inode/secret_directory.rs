@@ -55,7 +55,7 @@ struct State {
 
 pub(crate) struct SecretDirectory {
     name: String,
-    device: Device,
+    pub(super) device: Device,
     /// The sending and the receiving end of the socket.
     sockets: [OwnedFd; 2],
     state: watch::Sender<State>,

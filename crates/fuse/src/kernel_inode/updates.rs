@@ -306,9 +306,7 @@ impl KernelInode {
         if recall.is_lost {
             self.handle_lost_lease().await;
         } else {
-            for range in &recall.ranges {
-                self.invalidate_pages(range.clone()).await;
-            }
+            self.invalidate_ranges(&recall.ranges).await;
         }
         if recall.is_lost || recall.size.is_some() || recall.truncate_offset.is_some() {
             // A query replaces the size in the recall, which a later truncate may have overtaken.

@@ -1,8 +1,11 @@
 //! Reads, writes and other calls on a file's content.
 
 use std::ops::Range;
+use std::pin::pin;
+use std::time::{Duration, Instant};
 
 use fuser::{Errno, FallocateFlags, FileHandle, Whence, WriteFlags};
+use futures::TryFutureExt;
 use stripefs_client::{ByteChain, Bytes, Journal};
 
 use super::append::{Placement, find_placement, try_ambiguous_write};
@@ -10,12 +13,14 @@ use super::{FileSystem, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
 use crate::inspection::Direction;
-use crate::kernel_inode::{HandleUse, LockHolder, find_distance_from_end};
+use crate::kernel_inode::{ChangeExtent, HandleUse, LockHolder, find_distance_from_end};
 use crate::request::Caller;
 use crate::ring_position::POSITION_QUERY_OFFSET;
 
 /// The memory of one `copy_file_range` call. A chunk spans several stripe units, which are copied in parallel.
 const COPY_CHUNK_SIZE: u64 = 32 << 20;
+/// A longer call returns a short count, because it holds the inode lock and delays each refresh of the attributes.
+const MAX_COPY_DURATION: Duration = Duration::from_secs(1);
 
 pub(crate) struct WriteRequest {
     pub(crate) handle: FileHandle,
@@ -48,9 +53,14 @@ impl FileSystem {
         }
         let transfer = open_file.describe_transfer(Direction::Read, offset, length as u64);
         let location = self.locate_transfer(caller, &open_file, transfer).await?;
+        open_file
+            .inode
+            .wait_for_deferred_pages(location.offset..location.offset.saturating_add(length as u64))
+            .await;
         let data = open_file.file.read_vectored_at(location.offset, length).await.map_err(to_errno)?;
         if !data.is_empty() {
             open_file.inode.prepare_read_reply(location.offset + data.len() as u64).await?;
+            open_file.inode.fill_mapped_buffers(caller.get_thread(), transfer, &data).await?;
         }
         location.complete_transfer(&open_file, data.len() as u64).await?;
         Ok(data)
@@ -61,7 +71,7 @@ impl FileSystem {
         let open_file = self.files.get(handle)?;
         let OpenFile { file, inode, .. } = &*open_file;
         if flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            return Box::pin(inode.write_back_pages(file, offset, data)).await;
+            return Box::pin(inode.write_back_pages(offset, data)).await;
         }
         let length = data.len() as u64;
         let write = inode.begin_write(caller.to_writer(handle), offset..offset.saturating_add(length));
@@ -79,20 +89,25 @@ impl FileSystem {
             if open_file.usage != HandleUse::Append {
                 write.record_unannounced_append();
             }
-            let start = Box::pin(file.append_data(data)).await.map_err(to_errno)?;
+            let append = Box::pin(file.append_data(data).map_err(to_errno));
+            let start = inode.run_change(ChangeExtent::Append, append).await?;
             write.complete_write(start..start + length).await;
             return Ok(());
         }
         let location = self.locate_transfer(caller, &open_file, transfer).await?;
         let start = location.offset;
-        if start != offset {
-            file.write_at(start, data).await.map_err(to_errno)?;
-        } else if placement == Placement::AtOffset
-            || !Box::pin(try_ambiguous_write(file, offset, &data)).await?
-        {
-            write.record_positional_write();
-            file.write_at(offset, data).await.map_err(to_errno)?;
-        }
+        let write_data = async {
+            if start != offset {
+                file.write_at(start, data).await.map_err(to_errno)?;
+            } else if placement == Placement::AtOffset
+                || !Box::pin(try_ambiguous_write(file, offset, &data)).await?
+            {
+                write.record_positional_write();
+                file.write_at(offset, data).await.map_err(to_errno)?;
+            }
+            Ok::<_, Errno>(())
+        };
+        inode.run_change(ChangeExtent::Range(start..start.saturating_add(length)), pin!(write_data)).await?;
         write.complete_write(start..start + length).await;
         location.complete_transfer(&open_file, length).await
     }
@@ -102,7 +117,7 @@ impl FileSystem {
     pub(crate) async fn sync(&self, handle: FileHandle) -> Result<()> {
         let open_file = self.files.get(handle)?;
         let _request = open_file.inode.begin_locked_request(LockHolder::Other);
-        open_file.file.sync_data().await.map_err(to_errno)
+        open_file.inode.sync_write_backs(&open_file.file).await
     }
 
     pub(crate) async fn allocate(
@@ -127,7 +142,9 @@ impl FileSystem {
             }
             Ok(())
         };
-        change_range.await.map_err(to_errno).inspect_err(|_| request.record_unknown_size())?;
+        let change_range = Box::pin(change_range.map_err(to_errno));
+        let result = open_file.inode.run_change(ChangeExtent::Range(range.clone()), change_range).await;
+        result.inspect_err(|_| request.record_unknown_size())?;
         request.complete_change(range, extends).await;
         Ok(())
     }
@@ -137,6 +154,8 @@ impl FileSystem {
         if offset == POSITION_QUERY_OFFSET {
             return open_file.position.answer_query().await.ok_or(Errno::ENXIO);
         }
+        // Unlike a read, this request follows no write-back by the kernel.
+        open_file.inode.write_back_stores(offset..u64::MAX).await;
         let result = match whence {
             Whence::Data => open_file.file.seek_data(offset).await,
             Whence::Hole => open_file.file.seek_hole(offset).await,
@@ -144,7 +163,7 @@ impl FileSystem {
         result.map_err(to_errno)?.ok_or(Errno::ENXIO)
     }
 
-    /// Returns the number of bytes copied. The kernel's own fallback would copy through its page cache.
+    /// Returns the number of bytes copied. After `EOPNOTSUPP` the kernel copies through its page cache.
     pub(crate) async fn copy_range(
         &self,
         caller: &Caller,
@@ -153,33 +172,65 @@ impl FileSystem {
         length: u64,
     ) -> Result<u64> {
         let (source, destination) = (self.files.get(source)?, self.files.get(destination)?);
+        // After the reply, the kernel discards each page that the copy touches, with the stores to its other bytes.
+        let check_length = |length: u64| {
+            let is_aligned = (destination_offset | length).is_multiple_of(rustix::param::page_size() as u64);
+            let appends = find_distance_from_end(destination_offset).is_some();
+            let is_safe = is_aligned || appends || !destination.inode.may_get_stores();
+            if is_safe { Ok(length) } else { Err(Errno::EOPNOTSUPP) }
+        };
+        check_length(length)?;
+        source.inode.wait_for_deferred_pages(source_offset..source_offset.saturating_add(length)).await;
+        // The copy can be short, and a program can map the file meanwhile.
+        check_length(
+            self.copy_chunks(caller, (&source, source_offset), (&destination, destination_offset), length)
+                .await?,
+        )
+    }
+
+    async fn copy_chunks(
+        &self,
+        caller: &Caller,
+        (source, source_offset): (&OpenFile, u64),
+        (destination, destination_offset): (&OpenFile, u64),
+        length: u64,
+    ) -> Result<u64> {
         let request = destination.inode.begin_locked_request(LockHolder::Allocation);
         if caller.uid != 0 {
-            self.clear_privileges(caller, &destination).await?;
+            self.clear_privileges(caller, destination).await?;
         }
         // An append can leave the descriptor's position at an inflated size.
         let appends = find_distance_from_end(destination_offset).is_some();
         if appends {
             request.record_unknown_size();
         }
-        let mut copied_length = 0;
-        while copied_length < length {
+        let (mut copied_length, start_time) = (0, Instant::now());
+        while copied_length < length && (copied_length == 0 || start_time.elapsed() < MAX_COPY_DURATION) {
             let chunk_length = (length - copied_length).min(COPY_CHUNK_SIZE);
             let copy_chunk = async {
-                let data = source.file.read_at(source_offset + copied_length, chunk_length as usize).await?;
+                let data = source
+                    .file
+                    .read_at(source_offset + copied_length, chunk_length as usize)
+                    .await
+                    .map_err(to_errno)?;
                 let length = data.len() as u64;
                 if length > 0 {
                     let mut offset = destination_offset + copied_length;
                     if appends {
-                        offset = destination.file.append_data(data).await?;
+                        let append = Box::pin(destination.file.append_data(data).map_err(to_errno));
+                        offset = destination.inode.run_change(ChangeExtent::Append, append).await?;
                     } else {
-                        destination.file.write_at(offset, data).await?;
+                        let write = Box::pin(destination.file.write_at(offset, data).map_err(to_errno));
+                        destination
+                            .inode
+                            .run_change(ChangeExtent::Range(offset..offset + length), write)
+                            .await?;
                     }
                     request.complete_change(offset..offset + length, true).await;
                 }
                 Ok(length)
             };
-            match copy_chunk.await.map_err(to_errno).inspect_err(|_| request.record_unknown_size()) {
+            match copy_chunk.await.inspect_err(|_| request.record_unknown_size()) {
                 Ok(length) if length == chunk_length => copied_length += length,
                 Ok(length) => return Ok(copied_length + length),
                 Err(errno) if copied_length == 0 => return Err(errno),

@@ -76,9 +76,9 @@ impl FileSystem {
         open_file.inode.has_had_locks.store(true, Ordering::SeqCst);
         let request = deflate_range(&open_file, request).await?;
         let is_unlock = request.kind == LockKind::Unlock;
-        if is_unlock {
-            // The next holder must see the stores through this mount's mappings.
-            open_file.inode.write_back_stores().await;
+        if request.kind != LockKind::Exclusive {
+            // The next holder must see the stores through this mount's mappings. A shared lock can be a downgrade.
+            open_file.inode.write_back_stores(0..u64::MAX).await;
         }
         let result = if waits && !is_unlock {
             let wait = LockWait::new(caller, open_file.file.get_id(), handle.0, &request);

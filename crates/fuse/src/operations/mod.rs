@@ -28,7 +28,9 @@ use crate::MountOptions;
 use crate::accounting::Accounting;
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::handles::{FileRecord, HandleTable, OpenFile};
-use crate::kernel_inode::{Context, InodeTable, KernelInode, LockHolder, SECRET_DIRECTORY, SecretDirectory};
+use crate::kernel_inode::{
+    Context, InodeTable, KernelInode, LockHolder, SECRET_DIRECTORY, SecretDirectory, is_own_thread,
+};
 use crate::lock_waits::LockWaits;
 use crate::request::Caller;
 
@@ -88,6 +90,12 @@ impl FileSystem {
             return Ok(SecretDirectory::get_attributes());
         }
         if let Some(inode) = self.find_inode(file) {
+            if inode.may_get_stores()
+                && is_own_thread(caller.thread_id)
+                && let Some(attributes) = inode.prepare_own_reply()
+            {
+                return Ok(to_fuse_attributes(&attributes));
+            }
             inode.record_request(caller.thread_id);
             if let Some(attributes) = inode.take_creation_attributes(caller.thread_id).await {
                 return self.report_attributes(Ok(attributes)).await;

@@ -6,7 +6,7 @@ use stripefs_layout::MAX_FILE_SIZE;
 
 use super::{FileSystem, Result};
 use crate::convert::{to_errno, to_fuse_attributes};
-use crate::kernel_inode::{LockHolder, LockedRequest, SECRET_DIRECTORY};
+use crate::kernel_inode::{ChangeExtent, LockHolder, LockedRequest, SECRET_DIRECTORY};
 use crate::request::Caller;
 
 impl FileSystem {
@@ -61,9 +61,16 @@ impl FileSystem {
             (changes.size, changes.modification_time) = (None, Some(TimeChange::Now));
         }
         let (user, changes_size) = (caller.get_user(), changes.size.is_some());
-        let result = match open_file {
-            Some(open_file) => open_file.file.set_attributes(&user, changes).await,
-            None => self.client.set_attributes(&user, file, changes, false).await,
+        let extent = changes.size.map(|size| ChangeExtent::Truncate { size });
+        let change = Box::pin(async {
+            match open_file {
+                Some(open_file) => open_file.file.set_attributes(&user, changes).await,
+                None => self.client.set_attributes(&user, file, changes, false).await,
+            }
+        });
+        let result = match extent {
+            Some(extent) => inode.run_change(extent, change).await,
+            None => change.await,
         };
         if result.is_err() && changes_size {
             request.record_unknown_size();

@@ -9,13 +9,15 @@ use stripefs_client::{
     AccessMode, AttributeChanges, CreationMode, Error, File, FileError, FileId, FileKind, User,
 };
 use stripefs_handover::Record;
+use stripefs_protocol::page_lease::WHOLE_FILE;
 use tokio::runtime::Handle;
 
 use super::{FileSystem, Result};
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::handles::{FileRecord, OpenFile};
 use crate::inspection::Thread;
-use crate::kernel_inode::{HandleUse, KernelInode, Writer};
+use crate::kernel_inode::{HandleUse, KernelInode, Writer, is_own_thread};
+use crate::reply::NewHandle;
 use crate::request::Caller;
 use crate::ring_position::RingPosition;
 use crate::task::start_task;
@@ -48,7 +50,7 @@ fn get_access_mask(flags: OpenFlags) -> u8 {
 }
 
 /// Keeps later lock requests on this mount behind a release, for as long as it exists.
-pub(super) struct PendingRelease(Arc<KernelInode>);
+pub(crate) struct PendingRelease(Arc<KernelInode>);
 
 impl PendingRelease {
     pub(super) fn new(inode: &Arc<KernelInode>) -> Self {
@@ -75,7 +77,10 @@ impl Drop for PendingOpen<'_> {
 
 impl FileSystem {
     /// The kernel implements `O_TRUNC` with a separate request, under its inode lock.
-    pub(crate) async fn open(&self, caller: &Caller, file: FileId, flags: OpenFlags) -> Result<FileHandle> {
+    pub(crate) async fn open(&self, caller: &Caller, file: FileId, flags: OpenFlags) -> Result<NewHandle> {
+        if is_own_thread(caller.thread_id) {
+            return Ok(NewHandle::OWN);
+        }
         self.check_caller(caller)?;
         let secret_directory = &self.context.connection.secret_directory;
         let _reference = secret_directory.add_reference(caller.get_thread());
@@ -91,7 +96,7 @@ impl FileSystem {
         let pending_open = PendingOpen(self, handle);
         inode.wait_until_current().await?;
         std::mem::forget(pending_open);
-        Ok(handle)
+        Ok(NewHandle { handle, keeps_pages: inode.has_leased_pages() })
     }
 
     pub(crate) async fn create_file(
@@ -102,7 +107,7 @@ impl FileSystem {
         mode: CreationMode,
         flags: OpenFlags,
         clears_privileges: bool,
-    ) -> Result<(FileAttr, FileHandle)> {
+    ) -> Result<(FileAttr, NewHandle)> {
         self.check_caller(caller)?;
         // The caller holds the lock of `parent`, so the directory's opening can only be queued behind it.
         let _reference = self.context.connection.secret_directory.add_reference(caller.get_thread());
@@ -125,7 +130,8 @@ impl FileSystem {
         self.inodes.lock().record_attributes(&attributes);
         let (inode, reply) = (self.acquire_inode(attributes.file), to_fuse_attributes(&attributes));
         inode.record_creation(caller.thread_id, attributes);
-        Ok((reply, self.insert_file(caller, file, flags)?))
+        let handle = self.insert_file(caller, file, flags)?;
+        Ok((reply, NewHandle { handle, keeps_pages: inode.has_leased_pages() }))
     }
 
     /// Returns `None` if the entry is not a regular file.
@@ -166,7 +172,6 @@ impl FileSystem {
         file.set_opener(&self.accounting.get_account(thread_id, uid));
         let (inode, flags) = (self.acquire_inode(file.get_id()), OpenFlags(value.flags));
         let (access_mode, usage) = (flags.acc_mode(), get_handle_use(flags));
-        inode.count_writable_mapping((access_mode == OpenAccMode::O_RDWR).into());
         inode.add_handle(&file, usage, Writer::new(thread_id, value.handle));
         if access_mode != OpenAccMode::O_WRONLY {
             self.store.get_header().readable_handle_count.fetch_add(1, Ordering::SeqCst);
@@ -186,13 +191,18 @@ impl FileSystem {
             position,
             has_checked_capabilities,
         };
-        self.files.insert(FileHandle(value.handle), Arc::new(open_file), record);
+        let open_file = Arc::new(open_file);
+        if access_mode == OpenAccMode::O_RDWR {
+            open_file.inode.add_mappable_handle(&open_file);
+        }
+        self.files.insert(FileHandle(value.handle), open_file, record);
     }
 
     /// Handles each `close(2)`, which releases the process's `fcntl` locks and reports a failed write.
     pub(crate) async fn flush(&self, caller: &Caller, handle: FileHandle, owner: LockOwner) -> Result<()> {
         let open_file = self.files.get(handle)?;
         open_file.inode.record_request(caller.thread_id);
+        open_file.inode.wait_for_deferred_pages(WHOLE_FILE).await;
         if open_file.inode.has_had_locks.load(Ordering::SeqCst) {
             let release = self.start_lock_release(handle, open_file.clone(), owner.0);
             // After the timeout the release continues in the background.
@@ -200,7 +210,20 @@ impl FileSystem {
                 result?;
             }
         }
-        open_file.file.sync_data().await.map_err(to_errno)
+        open_file.inode.sync_write_backs(&open_file.file).await
+    }
+
+    /// Returns what must precede [`Self::release`], because deferred pages need the handle, its locks and the lease.
+    pub(crate) fn prepare_release(
+        &self,
+        handle: FileHandle,
+    ) -> Option<impl Future<Output = PendingRelease> + use<>> {
+        let inode = self.files.get(handle).ok()?.inode.clone();
+        let pending_release = inode.has_deferred_pages().then(|| PendingRelease::new(&inode))?;
+        Some(async move {
+            inode.wait_for_deferred_pages(WHOLE_FILE).await;
+            pending_release
+        })
     }
 
     /// Handles the last close of a handle. `close(2)` does not wait for it.
@@ -209,7 +232,7 @@ impl FileSystem {
         if open_file.access_mode != OpenAccMode::O_WRONLY {
             self.store.get_header().readable_handle_count.fetch_sub(1, Ordering::SeqCst);
         }
-        open_file.inode.count_writable_mapping(-isize::from(open_file.access_mode == OpenAccMode::O_RDWR));
+        open_file.inode.remove_mappable_handle(&open_file);
         open_file.inode.remove_handle(open_file.usage);
         open_file.secret_directory.lock().take();
         self.inodes.lock().record_close(&open_file.inode);

@@ -9,7 +9,7 @@ use stripefs_handover::StoreError;
 use super::FileSystem;
 use super::directory::DirectoryRecord;
 use crate::handles::FileRecord;
-use crate::kernel_inode::{AppendRecord, PageCopy};
+use crate::kernel_inode::{AppendRecord, restore_pages};
 use crate::ring_position::PositionRecord;
 
 impl FileSystem {
@@ -26,11 +26,9 @@ impl FileSystem {
         for file in files.values().map(File::get_id) {
             inodes.entry(file).or_insert_with(|| self.acquire_inode(file));
         }
-        for (record, copy) in self.store.take_records::<PageCopy>()? {
-            if let Some(inode) = inodes.get(&copy.file) {
-                inode.restore_page_copy(record, &copy);
-            }
-        }
+        restore_pages(&self.store, &inodes)?;
+        let file_handles = FxHashMap::from_iter(files.values().map(|file| (file.get_id(), file)));
+        file_handles.into_iter().for_each(|(id, file)| inodes[&id].resume_recalls(file));
         for (record, value) in self.store.take_records::<AppendRecord>()? {
             if let Some(inode) = inodes.get(&value.file) {
                 inode.restore_append_offsets(record, value);
@@ -47,6 +45,7 @@ impl FileSystem {
                 open_file.position.restore_state(record, value);
             }
         }
+        inodes.values().for_each(|inode| inode.resume_pages());
         files.into_values().for_each(|file| self.close_orphaned_file(file));
         for (file, leases) in page_leases {
             let inode = self.acquire_inode(file);
@@ -65,6 +64,7 @@ impl FileSystem {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::kernel_inode::{DeferredPage, PageCopy, PageState};
 
     #[test]
     fn records_keep_their_encoding() {
@@ -72,6 +72,8 @@ mod tests {
             .add_root::<FileRecord>("OpenFile")
             .add_root::<DirectoryRecord>("OpenDirectory")
             .add_root::<PageCopy>("PageCopy")
+            .add_root::<DeferredPage>("DeferredPage")
+            .add_root::<PageState>("PageState")
             .add_root::<crate::lock_waits::LockWait>("LockWait")
             .add_root::<AppendRecord>("AppendOffsets")
             .add_root::<PositionRecord>("RingPosition")

@@ -75,8 +75,9 @@ fn get_thread_count(settings: &ProcessSettings) -> usize {
 
 fn build_tokio_runtime(kind: NodeKind, settings: &ProcessSettings) -> io::Result<tokio::runtime::Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    if kind == NodeKind::Storage {
+    if matches!(kind, NodeKind::Storage | NodeKind::Mount) {
         // Each target limits its own threads. With a common limit, backlogged disks would starve the others.
+        // In a mount, blocked notifications would starve the call that releases them.
         builder.max_blocking_threads(u32::MAX as usize);
     }
     builder.worker_threads(get_thread_count(settings)).enable_all().build()

@@ -20,6 +20,7 @@ mod followers;
 mod inherited_files;
 mod locks;
 mod mapped_end;
+mod mappings;
 mod outage;
 mod own_calls;
 mod page_reads;

@@ -229,6 +229,20 @@ impl Mapping {
         unsafe { self.address.add(offset).write_volatile(byte) }
     }
 
+    /// Calls `pread` with the start of the mapping as its buffer.
+    pub fn fill_from_file(&self, file: &File, offset: i64, length: usize) -> io::Result<usize> {
+        assert!(length <= self.length);
+        // SAFETY: the buffer is within the mapping.
+        check_result(unsafe { libc::pread(file.as_raw_fd(), self.address.cast(), length, offset) } as i64)
+    }
+
+    pub fn count_cached_pages(&self) -> usize {
+        let mut flags = vec![0_u8; self.length.div_ceil(rustix::param::page_size())];
+        // SAFETY: `flags` has a byte for each page.
+        assert_eq!(unsafe { libc::mincore(self.address.cast(), self.length, flags.as_mut_ptr()) }, 0);
+        flags.iter().filter(|flag| **flag & 1 != 0).count()
+    }
+
     pub fn sync_pages(&self) {
         // SAFETY: the range is the mapping.
         unsafe { rustix::mm::msync(self.address.cast(), self.length, rustix::mm::MsyncFlags::SYNC) }.unwrap();

@@ -23,8 +23,12 @@ impl CacheState {
         self.answered_size_change = Some(AnsweredSizeChange { reply_time, refusal_time: None });
     }
 
-    pub(crate) fn begin_page_read(&mut self, now: Instant) {
+    pub(crate) fn record_pages(&mut self) {
         self.users.has_pages = true;
+    }
+
+    pub(crate) fn begin_page_read(&mut self, now: Instant) {
+        self.record_pages();
         self.page_read_times.push(now);
     }
 

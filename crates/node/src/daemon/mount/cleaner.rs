@@ -1,15 +1,19 @@
-//! A process that fails the requests of a mount whose supervisor has died.
+//! A process that fails the requests of a mount whose supervisor has died, and drops the pages that no worker protects.
 //!
-//! The kernel does that itself once the connection's last device is closed. But a killed worker keeps its device while
+//! The kernel fails requests itself once the connection's last device is closed. But a killed worker keeps its device while
 //! one of its invalidations waits for a locked page, and the read that has locked the page waits for an answer.
 
 use std::io::{self, Read};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use rustix::io::Errno;
+use rustix::time::{ClockId, clock_gettime};
+use stripefs_fuse::drop_abandoned_pages;
+use stripefs_handover::{Observer, SharedMemory};
+use stripefs_protocol::timing::WORKER_HEARTBEAT_INTERVAL;
 
 /// The process has this name, and no arguments.
 pub const CLEANER_NAME: &str = "stripefs-cleaner";
@@ -21,18 +25,46 @@ const REQUEST_BUFFER_SIZE: usize = 17 << 20;
 const REPLY_SIZE: u32 = 16;
 
 /// The cleaner reads from `device` once the result is dropped, or this process has exited.
-pub fn start_cleaner(device: OwnedFd) -> io::Result<Child> {
+pub fn start_cleaner(device: OwnedFd, memory: &SharedMemory) -> io::Result<Child> {
     let mut command = Command::new("/proc/self/exe");
     // A signal to the supervisor's process group must not reach it.
     command.arg0(CLEANER_NAME).process_group(0).current_dir("/");
-    command.stdin(Stdio::piped()).stdout(device).stderr(Stdio::null()).spawn()
+    command.stdin(Stdio::piped()).stdout(device).stderr(memory.open_observer()?.0).spawn()
+}
+
+fn open_memory() -> io::Result<Observer> {
+    Ok(Observer(io::stderr().as_fd().try_clone_to_owned()?.into()))
+}
+
+fn get_device() -> BorrowedFd<'static> {
+    // SAFETY: this process never closes its standard output.
+    unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) }
+}
+
+/// Drops the pages whenever a lease ends that no worker has renewed or given up, as when the supervisor is stopped too.
+fn watch_leases() -> io::Result<()> {
+    let (memory, mut handled_deadline) = (open_memory()?, 0);
+    loop {
+        std::thread::sleep(WORKER_HEARTBEAT_INTERVAL);
+        let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default();
+        let deadline = memory.read_lease_deadline()?;
+        // A running worker replaces a past deadline with its next heartbeat.
+        if deadline != handled_deadline
+            && now > Duration::from_nanos(deadline) + 2 * WORKER_HEARTBEAT_INTERVAL
+        {
+            handled_deadline = deadline;
+            drop_abandoned_pages(&memory, get_device())?;
+        }
+    }
 }
 
 /// Exits after `CLEANUP_DURATION`, or when the connection ends.
 pub fn run_cleaner() -> ! {
     // systemd logs this name when the cleaner outlives its unit, and it would be `exe`.
     _ = std::ffi::CString::new(CLEANER_NAME).map(|name| rustix::thread::set_name(&name));
+    std::thread::spawn(watch_leases);
     _ = io::stdin().read_to_end(&mut Vec::new());
+    std::thread::spawn(|| drop_abandoned_pages(&open_memory()?, get_device()));
     std::thread::spawn(|| {
         std::thread::sleep(CLEANUP_DURATION);
         std::process::exit(0)

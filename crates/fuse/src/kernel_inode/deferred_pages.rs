@@ -1,0 +1,92 @@
+//! Dirty pages whose write-back has its reply, but is not stored yet.
+//!
+//! An invalidation sends one request for each dirty page, and waits for its reply before it drops the next page. At one
+//! replicated write each, it would outlast the lease, and in an outage it would not advance at all.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stripefs_client::{Bytes, FileId};
+use stripefs_handover::{Persistent, Record, RecordKind};
+
+/// The number of pages that are stored at once. A caller that waits for a few pages waits for at most two rounds.
+const ROUND_PAGE_COUNT: usize = 4096;
+/// Adjacent pages are stored together, up to the size of the kernel's own write-backs.
+const MAX_BATCH_SIZE: usize = 1 << 20;
+
+/// It is persistent because the kernel no longer has the page.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DeferredPage {
+    pub(super) file: FileId,
+    pub(super) offset: u64,
+    pub(super) data: Bytes,
+}
+
+impl Persistent for DeferredPage {
+    const KIND: RecordKind = RecordKind::DeferredPage;
+}
+
+/// One file's pages. Each has at most one entry, because its next read or write-back waits for that.
+#[derive(Default)]
+pub(super) struct DeferredPages {
+    /// The serial number and the record of each page, by offset.
+    entries: BTreeMap<u64, (u64, Record<DeferredPage>)>,
+    /// Offsets in the order of their arrival. Some are stored already.
+    queue: VecDeque<u64>,
+    last_serial_number: u64,
+}
+
+impl DeferredPages {
+    pub(super) fn insert_page(&mut self, offset: u64, record: Record<DeferredPage>) {
+        self.last_serial_number += 1;
+        self.entries.insert(offset, (self.last_serial_number, record));
+        self.queue.push_back(offset);
+    }
+
+    pub(super) fn get_last_serial_number(&self) -> u64 {
+        self.last_serial_number
+    }
+
+    /// Returns the offset and the serial number of each page that overlaps `range`.
+    fn list_pages(&self, range: &Range<u64>) -> impl Iterator<Item = (u64, u64)> {
+        let start = range.start - range.start % rustix::param::page_size() as u64;
+        self.entries.range(start..range.end.max(start)).map(|(offset, (number, _))| (*offset, *number))
+    }
+
+    pub(super) fn has_page(&self, range: &Range<u64>, max_serial_number: u64) -> bool {
+        self.list_pages(range).any(|(_, number)| number <= max_serial_number)
+    }
+
+    /// Returns the offsets and the data to store next: the shortest of `awaited_ranges`, and the oldest pages.
+    pub(super) fn read_next_round(&mut self, awaited_ranges: &mut [Range<u64>]) -> Vec<(u64, Vec<u8>)> {
+        awaited_ranges.sort_unstable_by_key(|range| range.end.saturating_sub(range.start));
+        let awaited_pages = awaited_ranges.iter().flat_map(|range| self.list_pages(range));
+        let mut offsets = Vec::from_iter(awaited_pages.map(|(offset, _)| offset).take(ROUND_PAGE_COUNT / 2));
+        while offsets.len() < ROUND_PAGE_COUNT
+            && let Some(offset) = self.queue.pop_front()
+        {
+            offsets.extend(self.entries.contains_key(&offset).then_some(offset));
+        }
+        offsets.sort_unstable();
+        offsets.dedup();
+        let mut batches: Vec<(u64, Vec<u8>)> = Vec::new();
+        for offset in offsets {
+            let page = self.entries[&offset].1.read().data;
+            match batches.last_mut() {
+                Some((start, data))
+                    if *start + data.len() as u64 == offset
+                        && !offset.is_multiple_of(MAX_BATCH_SIZE as u64) =>
+                {
+                    data.extend_from_slice(&page)
+                }
+                _ => batches.push((offset, page.into())),
+            }
+        }
+        batches
+    }
+
+    pub(super) fn remove_pages(&mut self, range: Range<u64>) {
+        self.entries.extract_if(range, |_, _| true).for_each(drop);
+    }
+}

@@ -1,0 +1,237 @@
+//! Makes the kernel write back and drop pages.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use stripefs_layout::{intersect_ranges, subtract_ranges};
+use stripefs_protocol::page_lease::WHOLE_FILE;
+use tokio::sync::Semaphore;
+
+use super::KernelInode;
+use super::pages::ListedRange;
+use super::state::{INFLATED_SIZE, PARK_TIMEOUT};
+
+/// Well below the time for which other mounts wait past the end of a lease.
+const LOST_LEASE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A sweep continues after pages that stay locked for this long.
+const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(50);
+/// The kernel handles one page at a time, so a long range is divided among up to this many threads.
+const MAX_PART_COUNT: u64 = 8;
+const MIN_PART_SIZE: u64 = 4 << 20;
+
+/// One permit for each request that waits for an invalidation of dirty pages. There are fewer than the kernel's
+/// background requests, even where `max_user_bgreq` lowers their limit.
+static WRITE_BACK_WAITS: Semaphore = Semaphore::const_new(128);
+
+/// Divides `range` at equal distances within `span`, which is a part of it.
+fn divide_range(range: Range<u64>, span: Range<u64>) -> Vec<Range<u64>> {
+    let part_size = (span.end - span.start).div_ceil(MAX_PART_COUNT).max(1).next_multiple_of(MIN_PART_SIZE);
+    let boundaries = span.step_by(part_size as usize).skip(1);
+    let starts = [range.start].into_iter().chain(boundaries.clone());
+    starts.zip(boundaries.chain([range.end])).map(|(start, end)| start..end).collect()
+}
+
+/// The bytes that a call of this mount may change.
+#[derive(Clone)]
+pub(crate) enum ChangeExtent {
+    Range(Range<u64>),
+    Append,
+    Truncate { size: u64 },
+}
+
+impl KernelInode {
+    /// Runs `change` after the older stores to its bytes. If it fails or is cancelled, any part of it may be applied.
+    /// The kernel then drops no page, and no recall reaches this mount, so this does it before the reply.
+    pub(crate) async fn run_change<T, E>(
+        self: &Arc<Self>,
+        extent: ChangeExtent,
+        change: impl Future<Output = Result<T, E>> + Unpin,
+    ) -> Result<T, E> {
+        let range = match extent {
+            ChangeExtent::Range(ref range) => range.clone(),
+            ChangeExtent::Append => self.state.lock().get_min_size().unwrap_or(0)..u64::MAX,
+            ChangeExtent::Truncate { size } => size..u64::MAX,
+        };
+        self.wait_for_deferred_pages(range.clone()).await;
+        let may_shrink = matches!(extent, ChangeExtent::Truncate { .. });
+        let create_cleanup = || Box::pin(self.clone().handle_failed_change(range.clone(), may_shrink));
+        let result = self.context.client.run_with_cleanup(self.file, change, || create_cleanup()).await;
+        if result.is_err() {
+            create_cleanup().await;
+        }
+        result
+    }
+
+    async fn handle_failed_change(self: Arc<Self>, range: Range<u64>, may_shrink: bool) {
+        let version = self.change_state(|state| {
+            if may_shrink {
+                state.record_unknown_size(Instant::now());
+            }
+            state.request_update()
+        });
+        let update = tokio::spawn(async move {
+            self.invalidate_pages(range).await;
+            // The kernel accepts no lower size before the truncate has its reply.
+            if !may_shrink {
+                _ = self.wait_for_version(version).await;
+            }
+        });
+        // In an outage the update continues after the reply, and the lease's expiry drops the pages.
+        _ = tokio::time::timeout(PARK_TIMEOUT, update).await;
+    }
+
+    /// Runs `wait`, with which a read or write waits for an invalidation, unless that could deadlock.
+    ///
+    /// Asynchronous requests share the kernel's background queue with write-backs. If they filled it while they waited
+    /// for a dirty page, the kernel would never send that page.
+    pub(super) async fn run_unless_queue_is_full<T>(&self, wait: impl Future<Output = T>) -> Option<T> {
+        let may_write_back = self.pages.lock().may_have_dirty_pages();
+        let _permit = may_write_back.then(|| WRITE_BACK_WAITS.try_acquire()).transpose().ok()?;
+        Some(wait.await)
+    }
+
+    /// Drops the pages that a direct write has changed.
+    pub(super) async fn invalidate_written_pages(self: &Arc<Self>, range: Range<u64>) {
+        if self.run_unless_queue_is_full(self.invalidate_pages(range.clone())).await.is_none() {
+            let inode = self.clone();
+            tokio::spawn(async move { inode.invalidate_pages(range).await });
+        }
+    }
+
+    /// Writes back and drops the cached pages of `range`.
+    pub(crate) async fn invalidate_pages(&self, range: Range<u64>) {
+        self.invalidate_ranges(std::slice::from_ref(&range)).await;
+    }
+
+    pub(super) async fn invalidate_ranges(&self, ranges: &[Range<u64>]) {
+        if !self.state.lock().has_pages() {
+            return;
+        }
+        for range in ranges {
+            Box::pin(self.send_invalidation(range.clone())).await;
+        }
+        for range in ranges {
+            self.wait_for_deferred_pages(range.clone()).await;
+        }
+    }
+
+    /// Records a request that blocks the invalidation of `range` until the result is dropped.
+    pub(super) fn lock_range(self: &Arc<Self>, range: Range<u64>) -> ListedRange<'_> {
+        let locked_range = self.list_range(|pages| &mut pages.locked_ranges, range.clone());
+        if !self.pages.lock().swept_ranges.is_empty() {
+            tokio::spawn(self.clone().continue_sweep_after(range));
+        }
+        locked_range
+    }
+
+    async fn continue_sweep_after(self: Arc<Self>, locked_range: Range<u64>) {
+        tokio::time::sleep(LOCKED_PAGE_TIMEOUT).await;
+        let end = {
+            let pages = self.pages.lock();
+            let is_blocked = |range: &&Range<u64>| !intersect_ranges(range, &locked_range).is_empty();
+            let end = pages.swept_ranges.iter().filter(is_blocked).map(|range| range.end).max();
+            end.filter(|_| pages.locked_ranges.contains(&locked_range))
+        };
+        if let Some(end) = end {
+            self.sweep_range(locked_range.end..end).await;
+        }
+    }
+
+    /// Makes every read send a request, which waits until the lease is back.
+    pub(super) async fn handle_lost_lease(self: &Arc<Self>) {
+        // A locked page may be waiting for the next lease, which waits for this call. The invalidation comes first
+        // because of the zeros after the end of the file.
+        let inode = self.clone();
+        let invalidation = tokio::spawn(async move { inode.invalidate_unlocked_pages().await });
+        _ = tokio::time::timeout(LOST_LEASE_TIMEOUT, invalidation).await;
+        let is_readable = self.pages.lock().has_writable_mapping();
+        self.change_state(|state| {
+            if state.begin_unleased_period(is_readable, Instant::now()) {
+                // It fails only if the kernel has no such inode.
+                _ = self.context.connection.raise_size(self.file, INFLATED_SIZE);
+            }
+        });
+    }
+
+    /// Drops all pages, without waiting behind one whose read or write-back cannot reach the cluster.
+    pub(crate) async fn invalidate_unlocked_pages(&self) {
+        if self.state.lock().has_pages() {
+            self.sweep_range(WHOLE_FILE).await;
+            self.wait_for_deferred_pages(WHOLE_FILE).await;
+        } else {
+            // It fails only if the kernel has no such inode.
+            _ = self.context.connection.displace_replies(self.file);
+        }
+    }
+
+    async fn sweep_range(&self, range: Range<u64>) {
+        // A request that locks pages from now on finds a range to continue.
+        let whole_range = self.list_range(|pages| &mut pages.swept_ranges, range.clone());
+        let locked_ranges = self.pages.lock().locked_ranges.clone();
+        let mut parts = subtract_ranges(range.clone(), locked_ranges.clone());
+        parts.extend(
+            locked_ranges
+                .iter()
+                .map(|locked| intersect_ranges(locked, &range))
+                .filter(|part| !part.is_empty()),
+        );
+        let sweep_part = |part: Range<u64>| {
+            let swept_range = self.list_range(|pages| &mut pages.swept_ranges, part.clone());
+            async move {
+                self.send_invalidation(part).await;
+                drop(swept_range);
+            }
+        };
+        let sweeps = Vec::from_iter(parts.into_iter().map(sweep_part));
+        drop(whole_range);
+        join_all(sweeps).await;
+    }
+
+    async fn send_invalidation(&self, range: Range<u64>) {
+        let span = self.pages.lock().copies.find_span(&range);
+        let parts = divide_range(range.clone(), span);
+        let _divided_range =
+            (parts.len() > 1).then(|| self.list_range(|pages| &mut pages.divided_ranges, range));
+        join_all(parts.into_iter().map(|part| self.invalidate_unparked_pages(part))).await;
+    }
+
+    async fn invalidate_unparked_pages(&self, range: Range<u64>) {
+        loop {
+            let parts = subtract_ranges(range.clone(), self.pages.lock().parked_ranges.clone());
+            let is_blocking =
+                |parked: &Range<u64>| parts.iter().any(|part| !intersect_ranges(part, parked).is_empty());
+            let wait_for_parked_read =
+                self.wait_for_pages(|pages| pages.parked_ranges.iter().any(is_blocking));
+            tokio::select! {
+                biased;
+                _ = join_all(parts.iter().map(|part| self.notify_invalidation(part.clone()))) => return,
+                () = wait_for_parked_read => {}
+            }
+        }
+    }
+
+    async fn notify_invalidation(&self, range: Range<u64>) {
+        let (connection, file) = (self.context.connection.clone(), self.file);
+        match self.context.connection.run_blocking(move || connection.invalidate_pages(file, &range)).await {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                tracing::warn!(%file, "cannot drop the kernel's pages: {error}");
+            }
+            _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_cover_the_range_and_divide_only_a_long_span() {
+        assert_eq!(divide_range(5..u64::MAX, 0..0), Vec::from_iter(Some(5..u64::MAX)));
+        let boundary = 4096 + MIN_PART_SIZE;
+        assert_eq!(divide_range(5..u64::MAX, 4096..boundary + 1), [5..boundary, boundary..u64::MAX]);
+        assert_eq!(divide_range(WHOLE_FILE, 0..1 << 60).len() as u64, MAX_PART_COUNT);
+    }
+}

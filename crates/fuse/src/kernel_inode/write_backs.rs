@@ -1,0 +1,232 @@
+//! Stores the bytes that programs have changed through mappings.
+//!
+//! The kernel does not tell which handle has dirtied a page. So a write-back is refused if any handle that can map the
+//! file has lost its locks, and its failure is reported to all of them.
+
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use futures::{FutureExt, StreamExt, stream};
+use stripefs_client::{Attributes, Bytes, Error, File};
+use stripefs_protocol::page_lease::WHOLE_FILE;
+
+use super::deferred_pages::{DeferredPage, DeferredPages};
+use super::page_copies::list_changes;
+use super::{KernelInode, Result};
+use crate::convert::to_errno;
+use crate::handles::OpenFile;
+
+/// Bounds the time from the reply for one page to the request for the next, within one invalidation.
+const SERIAL_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_CONCURRENT_BATCH_COUNT: usize = 64;
+
+/// Before Linux 6.16, a page's write-back ends before its request is sent, so `sync_file_range` does not wait for it.
+static CAN_SYNC_PAGES: LazyLock<bool> = LazyLock::new(|| {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
+    release.split('.').map_while(|number| number.parse::<u32>().ok()).ge([6, 16])
+});
+
+#[derive(Default)]
+pub(super) struct WriteBacks {
+    pub(super) deferred_pages: DeferredPages,
+    /// The ranges whose deferred pages callers wait for.
+    awaited_ranges: Vec<Range<u64>>,
+    /// A task runs [`KernelInode::store_deferred_pages`].
+    has_task: bool,
+    /// The offset and the reply time of the last write-back, if it had one page and no sync has followed it.
+    last_single_page: Option<(u64, Instant)>,
+    started_count: u64,
+    running_count: usize,
+}
+
+impl WriteBacks {
+    /// Returns whether the page at `offset` continues an invalidation that the kernel has started, as every `mmap`
+    /// does. Any other write-back sends all of its requests at once.
+    fn continues_invalidation(&self, offset: u64) -> bool {
+        self.last_single_page.is_some_and(|(last_offset, time)| {
+            last_offset < offset && time.elapsed() < SERIAL_REQUEST_INTERVAL
+        })
+    }
+}
+
+/// Prefers a handle that has lost its locks, through which the write-back fails.
+fn choose_handle(handles: &[Arc<OpenFile>]) -> Option<&Arc<OpenFile>> {
+    handles
+        .iter()
+        .find(|handle| matches!(handle.file.check_locks(), Err(Error::LockLost(_))))
+        .or(handles.last())
+}
+
+impl KernelInode {
+    /// Answers a write-back. The reply must not wait for other mounts, which may be waiting for these pages.
+    pub(crate) async fn write_back_pages(self: &Arc<Self>, offset: u64, data: Bytes) -> Result<()> {
+        let range = offset..offset.saturating_add(data.len() as u64);
+        let is_single_page = data.len() <= rustix::param::page_size();
+        if is_single_page && self.defer_page(range.clone(), &data) {
+            return Ok(());
+        }
+        let _locked_range = self.lock_range(range.clone());
+        self.wait_for_deferred_pages(range).await;
+        let result = self.store_pages(offset, data).await;
+        self.pages.lock().write_backs.last_single_page = is_single_page.then(|| (offset, Instant::now()));
+        result
+    }
+
+    /// Returns false unless the page belongs to a long invalidation.
+    fn defer_page(self: &Arc<Self>, range: Range<u64>, data: &Bytes) -> bool {
+        let offset = range.start;
+        {
+            let pages = self.pages.lock();
+            let is_invalidating =
+                pages.has_long_invalidation(offset) || pages.write_backs.continues_invalidation(offset);
+            if !is_invalidating || pages.write_backs.deferred_pages.has_page(&range, u64::MAX) {
+                return false;
+            }
+        }
+        let record = self.context.store.insert(&DeferredPage { file: self.file, offset, data: data.clone() });
+        let mut pages = self.pages.lock();
+        pages.write_backs.deferred_pages.insert_page(offset, record);
+        pages.write_backs.last_single_page = Some((offset, Instant::now()));
+        self.start_deferred_stores(&mut pages.write_backs);
+        true
+    }
+
+    pub(super) fn start_deferred_stores(self: &Arc<Self>, write_backs: &mut WriteBacks) {
+        if !std::mem::replace(&mut write_backs.has_task, true) {
+            tokio::spawn(self.clone().store_deferred_pages());
+        }
+    }
+
+    async fn store_deferred_pages(self: Arc<Self>) {
+        // The IDs of the kernel's requests are even.
+        let (client, call_id) = (&self.context.client, self.file.0 << 1 | 1);
+        // This cancels the attempts of a predecessor's last round.
+        client.open_journal(call_id, true).record_call(async {}).boxed().await;
+        loop {
+            let batches = {
+                let write_backs = &mut self.pages.lock().write_backs;
+                let batches = write_backs.deferred_pages.read_next_round(&mut write_backs.awaited_ranges);
+                write_backs.has_task = !batches.is_empty();
+                batches
+            };
+            if batches.is_empty() {
+                return;
+            }
+            let inode = &self;
+            let store_batch = |(offset, data): (u64, Vec<u8>)| async move {
+                let range = offset..offset + data.len() as u64;
+                // The handles report a failure.
+                _ = inode.store_pages(offset, data.into()).await;
+                inode.pages.lock().write_backs.deferred_pages.remove_pages(range);
+                inode.state_change.notify_waiters();
+            };
+            let round = stream::iter(batches).for_each_concurrent(MAX_CONCURRENT_BATCH_COUNT, store_batch);
+            client.open_journal(call_id, false).record_call(round).boxed().await;
+        }
+    }
+
+    async fn store_pages(self: &Arc<Self>, offset: u64, data: Bytes) -> Result<()> {
+        let range = offset..offset.saturating_add(data.len() as u64);
+        {
+            let mut pages = self.pages.lock();
+            pages.write_backs.started_count += 1;
+            pages.write_backs.running_count += 1;
+            pages.persistent_state.include_unrecalled_range(&self.context.store, &range);
+        }
+        let result = self.store_changes(offset, &data).await;
+        let mut pages = self.pages.lock();
+        pages.write_backs.running_count -= 1;
+        let Err(error) = result else {
+            pages.copies.record_write_back(&self.context.store, range, &data);
+            return Ok(());
+        };
+        let handles = pages.list_mappable_handles();
+        drop(pages);
+        handles.iter().for_each(|handle| handle.file.record_failed_write_back(error.clone()));
+        // The kernel keeps the pages as if they were stored.
+        let inode = self.clone();
+        tokio::spawn(async move { inode.invalidate_pages(range).await });
+        Err(to_errno(error))
+    }
+
+    async fn store_changes(&self, offset: u64, data: &Bytes) -> stripefs_client::Result<()> {
+        let mut closed_handle: Option<Arc<OpenFile>> = None;
+        loop {
+            let (handles, origin) = {
+                let pages = self.pages.lock();
+                (pages.list_mappable_handles(), pages.copies.read_origin(offset, data))
+            };
+            let handle = choose_handle(&handles).ok_or(Error::Closed)?;
+            if closed_handle.is_some_and(|closed| Arc::ptr_eq(&closed, handle)) {
+                return Err(Error::Closed);
+            }
+            let changes = list_changes(&origin.data, data);
+            match handle.file.write_back(offset, data.clone(), changes, Some(origin)).await {
+                // The kernel has released this handle meanwhile.
+                Err(Error::Closed) => closed_handle = Some(handle.clone()),
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns the attributes for the permission check of the mount's own open. Its caller can hold the inode lock,
+    /// so the reply waits for no update, and the kernel does not apply it.
+    pub(crate) fn prepare_own_reply(&self) -> Option<Attributes> {
+        // It fails only if the kernel has no such inode.
+        _ = self.context.connection.displace_replies(self.file);
+        self.attributes.lock().clone()
+    }
+
+    pub(crate) fn has_deferred_pages(&self) -> bool {
+        self.pages.lock().write_backs.deferred_pages.has_page(&WHOLE_FILE, u64::MAX)
+    }
+
+    /// Waits until the write-backs of `range` that have their reply are stored, or have failed.
+    pub(crate) async fn wait_for_deferred_pages(&self, range: Range<u64>) {
+        let number = {
+            let deferred_pages = &self.pages.lock().write_backs.deferred_pages;
+            if !deferred_pages.has_page(&range, u64::MAX) {
+                return;
+            }
+            deferred_pages.get_last_serial_number()
+        };
+        let _awaited_range = self.list_range(|pages| &mut pages.write_backs.awaited_ranges, range.clone());
+        // Boxed to keep the futures of reads and writes small.
+        Box::pin(self.wait_for_pages(|pages| !pages.write_backs.deferred_pages.has_page(&range, number)))
+            .await;
+    }
+
+    /// Stores what programs have changed in `range` through this mount's mappings.
+    pub(crate) async fn write_back_stores(self: &Arc<Self>, range: Range<u64>) {
+        if !self.pages.lock().may_have_dirty_pages() {
+            return;
+        }
+        // Unlike an invalidation, this keeps the pages that a program has pinned for I/O.
+        let sync_pages = async {
+            let call = self.build_passive_call().await.ok()?;
+            self.context.connection.sync_pages(call).await.ok()
+        };
+        if *CAN_SYNC_PAGES && Box::pin(sync_pages).await.is_some() {
+            self.wait_for_deferred_pages(range).await;
+        } else {
+            self.invalidate_pages(range).await;
+        }
+    }
+
+    /// Waits until the answered write-backs are stored and recalled, and reports the failures that `file` has seen.
+    pub(crate) async fn sync_write_backs(&self, file: &File) -> Result<()> {
+        self.wait_for_deferred_pages(WHOLE_FILE).await;
+        let finished_count = {
+            let write_backs = &mut self.pages.lock().write_backs;
+            write_backs.last_single_page = None;
+            write_backs.started_count - write_backs.running_count as u64
+        };
+        file.sync_data().await.map_err(to_errno)?;
+        let mut pages = self.pages.lock();
+        if pages.write_backs.started_count == finished_count {
+            pages.persistent_state.clear_unrecalled_range(&self.context.store);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,18 @@
+# Dirty pages made an invalidation outlast the lease
+
+**Found by** an independent tester (a model).
+
+**Symptom.** With 96 MiB of unsynced stores, a mapping showed old bytes for up to 24 s after another mount's write had returned.
+
+**Cause.** `fuse_launder_folio` sends one request for each dirty page and waits for it, and each was a replicated write. Later recalls queued behind
+hundreds of blocked threads.
+
+**Fix.** During a long invalidation the mount answers each page at once, keeps it in the shared memory, and stores such pages in batches. Reads,
+changes, syncs, unlocks, releases and recalls wait for the pages in their range. A long range is divided among up to eight threads. So dropping pages
+no longer depends on the cluster.
+
+A write-back in bulk before the invalidation was rejected, because it does not advance in an outage.
+
+**Test.** `mappings::dirty_pages_are_dropped_in_an_outage_and_stored_by_the_next_worker`.
+
+**Cost.** A second copy of each such page until it is stored. `munmap` alone does not wait for those pages; `msync`, `fsync` and `close` do.

@@ -1,0 +1,14 @@
+# `open` and unlock stalled behind a dirty mapping
+
+**Found by** an independent tester (a model).
+
+**Symptom.** With 128 MiB of unsynced stores, both took 11 to 18 s.
+
+**Cause.** Both invalidated all pages, with one replicated write for each.
+
+**Fix.** An `open` sets `FOPEN_KEEP_CACHE` once the file has pages under the current lease. Invalidations use [deferred
+write-backs](bug-dirty_mapping_misses_remote_write.md), also that of an `mmap`, which the mount recognizes by its serial requests.
+
+**Test.** `mappings::open_keeps_the_pages_of_a_mapping`.
+
+**Cost.** None.

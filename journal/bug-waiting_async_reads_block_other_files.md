@@ -1,0 +1,14 @@
+# Waiting asynchronous reads blocked other files
+
+**Found by** an independent tester (a model).
+
+**Symptom.** While 256 asynchronous reads waited for the archive tier, `msync`, asynchronous I/O and releases of online files hung.
+
+**Cause.** All of them share the kernel's background queue, which the mount limited to 256 requests.
+
+**Fix.** The limit is 8,192. That many waiting requests still block the others: the kernel has one queue, and no reply makes it repeat a request
+later.
+
+**Test.** The reproducer only.
+
+**Cost.** The mount holds the data of up to 8,192 asynchronous writes.
