@@ -100,6 +100,40 @@ fn list_conflicting(accesses: &[Access], pending: &[usize], index: usize) -> Vec
     component
 }
 
+/// Returns whether `load` has seen the value of `store`.
+fn has_loaded_value(load: &Access, store: &Access) -> bool {
+    load.list_loaded_values().any(|(range, value)| {
+        matches!(store.effect, Effect::Store(stored) if stored == value)
+            && is_overlapping(&range, &store.range)
+    })
+}
+
+/// Returns each access of `component` that the search may order next, after the stores that must directly precede it.
+///
+/// A store that overlaps no other pending one commutes with all of them, so it can wait for the first load that has
+/// seen its unique value. That spares the search every subset of such stores.
+fn list_transitions(accesses: &[Access], component: &[usize], index: usize) -> Vec<(Vec<usize>, usize)> {
+    let can_defer = |&member: &usize| {
+        let overlaps_store = |&other: &usize| {
+            other != member
+                && !accesses[other].is_load()
+                && is_overlapping(&accesses[other].range, &accesses[member].range)
+        };
+        member != index
+            && matches!(accesses[member].effect, Effect::Store(value) if value != ZEROS)
+            && !component.iter().any(overlaps_store)
+    };
+    let (deferred, others): (Vec<usize>, Vec<usize>) = component.iter().copied().partition(can_defer);
+    let list_predecessors = |next: usize| {
+        deferred
+            .iter()
+            .copied()
+            .filter(|&store| has_loaded_value(&accesses[next], &accesses[store]))
+            .collect()
+    };
+    others.into_iter().map(|next| (list_predecessors(next), next)).collect()
+}
+
 /// Returns the states in which the access `index` has ended, or `None` if there are too many.
 fn finish_access(
     accesses: &[Access],
@@ -108,6 +142,7 @@ fn finish_access(
     states: Vec<State>,
 ) -> Option<Vec<State>> {
     let component = list_conflicting(accesses, pending, index);
+    let transitions = list_transitions(accesses, &component, index);
     let is_optional = accesses[index].bounded.call.errno.is_some();
     let mut visited = HashSet::new();
     let mut results = HashSet::new();
@@ -120,15 +155,18 @@ fn finish_access(
         if is_optional {
             results.insert(state.clone());
         }
-        for &next in component.iter().filter(|next| !state.ordered.contains(next)) {
-            if let Effect::Store(value) = accesses[next].effect {
-                let mut successor = state.clone();
-                successor.store_value(&accesses[next].range, value);
-                successor.ordered.insert(next);
-                successor.order_matching_loads(accesses, &component);
-                if visited.insert(successor.clone()) {
-                    stack.push(successor);
+        for (predecessors, next) in transitions.iter().filter(|(_, next)| !state.ordered.contains(next)) {
+            let mut successor = state.clone();
+            for &member in predecessors.iter().chain([next]) {
+                if let Effect::Store(value) = accesses[member].effect
+                    && successor.ordered.insert(member)
+                {
+                    successor.store_value(&accesses[member].range, value);
                 }
+            }
+            successor.order_matching_loads(accesses, &component);
+            if successor.ordered.contains(next) && visited.insert(successor.clone()) {
+                stack.push(successor);
             }
         }
         if visited.len() > MAX_STATE_COUNT {

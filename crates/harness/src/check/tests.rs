@@ -69,6 +69,24 @@ fn a_write_is_atomic_only_within_a_stripe_unit() {
 }
 
 #[test]
+fn a_read_of_many_pending_disjoint_writes_is_checked_for_atomicity() {
+    let check_read = |torn_length| {
+        let mut calls = vec![build_write(1, 2, 100, 0, 2 * UNIT)];
+        calls.extend((0..30).map(|index| build_write(3, 10 + index, index as WriteId + 1, 2 * index, 2)));
+        calls.push(build_write(3, 60, 31, 60, 4));
+        let mut runs = Vec::from_iter((1..=30).map(|id| (2, build_content(id, 2 * (i64::from(id) - 1)))));
+        runs.extend([
+            (torn_length, build_content(31, 60)),
+            (2 * UNIT - 60 - torn_length, build_content(100, 0)),
+        ]);
+        calls.push(build_read(4, 50, &runs));
+        list_violations(&calls)
+    };
+    assert_eq!(check_read(4), []);
+    assert_eq!(check_read(2), [NotLinearizable]);
+}
+
+#[test]
 fn reads_must_agree_on_the_order_of_concurrent_writes() {
     let check_reads = |ids: [WriteId; 3]| {
         let mut calls = vec![build_write(1, 20, 1, 0, 32), build_write(1, 20, 2, 0, 32)];
