@@ -159,6 +159,15 @@ fn mount_helper_returns_once_mounted_and_its_process_ends_with_the_mount() {
 }
 
 #[test]
+fn mount_helper_keeps_a_configured_read_only_option() {
+    let machines = Machines::start();
+    wait_until("a leader answers", || machines.build_command("status").output().unwrap().status.success());
+    machines.run_command("--cluster client join client --from issued/compute --threads 2 -o ro");
+    expect_success(machines.build_helper_command("client", "rw,_netdev").output().unwrap());
+    assert_eq!(fs::create_dir(machines.get_path("mnt/new")).unwrap_err().raw_os_error(), Some(libc::EROFS));
+}
+
+#[test]
 fn dead_mount_stays_until_its_replacement_can_mount() {
     let machines = Machines::start();
     wait_until("a leader answers", || machines.build_command("status").output().unwrap().status.success());

@@ -100,6 +100,8 @@ impl HelperArguments {
             ensure!(option != "remount", "remount is not supported; unmount and mount again");
             match option.strip_prefix("log=") {
                 Some(path) => log_path = std::path::absolute(path)?,
+                // mount(8) adds it to every line without `ro`, so it must not override the configuration.
+                None if option == "rw" => {}
                 None if self.is_sloppy && option.parse::<MountOptions>().is_err() => {}
                 None => options.push(option),
             }
