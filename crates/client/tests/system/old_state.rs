@@ -197,3 +197,17 @@ async fn a_stop_is_refused_if_a_new_leader_could_not_verify_its_state() {
     sleep_seconds(3).await;
     assert_eq!(list_blockers(2).await, expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_epoch_in_the_label_of_another_cluster_is_no_evidence_of_a_rollback() {
+    let mut cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    // A reused disk has this state between its first registration and the next write of its label.
+    let disk = cluster.disks[0].take_snapshot();
+    let mut label = disk.get_label();
+    label.metadata_position.as_mut().unwrap().cluster ^= 1;
+    label.last_epoch.0 += 1 << 40;
+    disk.write_label(label).unwrap();
+    timeout(CALL_TIMEOUT, cluster.restart_server(0, disk)).await.unwrap();
+    assert_eq!(client.get_administration().get_status().await.unwrap().data.suspension, None);
+}

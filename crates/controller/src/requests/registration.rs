@@ -54,8 +54,8 @@ impl Controller {
         let mut has_evidence = false;
         for ((identity, _), disk) in server.disks.iter().zip(disks) {
             let (name, mut evidence) = (server.name.clone(), disk.metadata);
-            if !self.is_own_evidence(&evidence) {
-                evidence.position = None;
+            if evidence.position.is_some() && !self.is_own_evidence(&evidence) {
+                (evidence.position, evidence.last_epoch) = Default::default();
             }
             if evidence.position.is_some() || self.find_disk(identity).is_some() {
                 self.check_witness(Witness::Server { name, evidence }).await?;
