@@ -49,6 +49,13 @@ groups:
         annotations:
           summary: Some objects have two copies in one failure domain.
           action: Make space in another failure domain, or correct the server's failure_domain.
+      - alert: StripefsPoolUnavailable
+        expr: max by (job, code) (stripefs_health_check_failing{code="POOL_UNAVAILABLE"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Programs write to files of a pool that has too few servers.
+          action: Start or add servers of the pool that `stripefs status` names, or select another pool.
       - alert: StripefsTooFewFailureDomains
         expr: max by (job, code) (stripefs_health_check_failing{code="TOO_FEW_FAILURE_DOMAINS"}) == 1
         for: 1m

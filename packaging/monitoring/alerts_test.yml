@@ -17,7 +17,9 @@ tests:
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="METADATA_UNVERIFIED"}', values: 0x9 1x1 stale}
       - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="METADATA_UNVERIFIED"}', values: _x12 1x37 0x9}
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="FAILURE_DOMAIN_SHARED"}', values: 0x9 1x1 stale}
+      - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="POOL_UNAVAILABLE"}', values: 0x9 1x1 stale}
       - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="FAILURE_DOMAIN_SHARED"}', values: _x12 1x37 0x9}
+      - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="POOL_UNAVAILABLE"}', values: _x12 1x37 0x9}
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="METADATA_REPLICA_DOWN"}', values: 0x9 1x1 stale}
       - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="METADATA_REPLICA_DOWN"}', values: _x12 1x37 0x9}
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="METADATA_REPLICA_JOINING"}', values: 0x9 1x1 stale}
@@ -66,6 +68,7 @@ tests:
           - {labels: '{alertname="StripefsMetadataRolledBack"}', value: 1}
           - {labels: '{alertname="StripefsMetadataUnverified"}', value: 1}
           - {labels: '{alertname="StripefsFailureDomainShared"}', value: 1}
+          - {labels: '{alertname="StripefsPoolUnavailable"}', value: 1}
           - {labels: '{alertname="StripefsMetadataReplicaDown"}', value: 1}
           - {labels: '{alertname="StripefsMetadataReplicaJoining"}', value: 1}
           - {labels: '{alertname="StripefsServerDown"}', value: 1}

@@ -83,6 +83,8 @@ pub struct Controller {
     pub(crate) surveys: background::survey::Surveys,
     /// The files of each target that had two copies in one failure domain at its last check.
     pub(crate) domain_conflicts: Mutex<BTreeMap<TargetId, u64>>,
+    /// When a write last found too few servers in each pool.
+    pub(crate) pool_shortages: Mutex<BTreeMap<String, BootTime>>,
     pub(crate) verification: Verification,
     /// Set at the end of the term, or when a rollback is found.
     stop_signal: SetOnce<()>,
@@ -143,6 +145,7 @@ impl Controller {
             membership_summary: Mutex::default(),
             surveys: Default::default(),
             domain_conflicts: Mutex::default(),
+            pool_shortages: Mutex::default(),
             verification: Verification::default(),
             stop_signal: SetOnce::new(),
             term_end: SetOnce::new(),

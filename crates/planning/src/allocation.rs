@@ -28,6 +28,30 @@ pub fn plan_write(
     min_copies: u8,
     seed: u64,
 ) -> Result<Vec<FileChange>, MetadataError> {
+    let [_, requested] = &record.list_placements()[..] else {
+        return plan_placed_write(cluster, record, ranges, min_copies, seed);
+    };
+    let unmoved = FileRecord { migration: None, ..record.clone() };
+    let mut changes = plan_placed_write(cluster, &unmoved, ranges, min_copies, seed)
+        .or_else(|error| plan_placed_write(cluster, record, ranges, min_copies, seed).map_err(|_| error))?;
+    // The migration could not move a group that is wider than its placement.
+    let domain_count = cluster.get_spread(requested).domain_count;
+    changes.retain_mut(|change| {
+        let FileChange::Shards(ShardChange::Allocate(plan)) = change else { return true };
+        plan.groups.retain(|targets| targets.len() <= domain_count);
+        plan.geometry != record.striping.geometry || !plan.groups.is_empty()
+    });
+    Ok(changes)
+}
+
+/// Uses only the targets of [`FileRecord::get_placement`].
+fn plan_placed_write(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    ranges: &[Range<u64>],
+    min_copies: u8,
+    seed: u64,
+) -> Result<Vec<FileChange>, MetadataError> {
     let (mut planned, mut changes) = (Cow::Borrowed(record), Vec::new());
     if record.list_current_objects().next().is_none() {
         let geometry =
@@ -148,8 +172,10 @@ fn choose_write_sets(
             FileError::NoSpace.into()
         })
     } else {
+        let pool =
+            candidates.placement.pool.as_ref().map_or(String::new(), |pool| format!(" of pool {pool:?}"));
         Err(MetadataError::Unavailable(format!(
-            "writes need {min_copies} failure domains, and storage servers are up in {copy_count}"
+            "writes need {min_copies} failure domains, and storage servers{pool} are up in {copy_count}"
         )))
     }
 }

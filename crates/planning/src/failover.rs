@@ -257,11 +257,8 @@ impl FailoverPlanner<'_> {
         let Draft { object, failures, .. } = draft;
         let cluster = self.cluster;
         let link_memory_ticks = if is_last_resort { LINK_RETRY_TICKS } else { LINK_FAILURE_TTL_TICKS };
-        let placement = self.record.get_placement();
-        let candidates = Candidates::new(cluster, &placement, required_bytes, is_last_resort)
-            .include_slow_targets(draft.includes_slow_targets);
         let mut load = self.load.take().unwrap_or_else(|| Load::from_objects(cluster, &self.record.objects));
-        let target = candidates.choose_target(peers, self.seed, |target| {
+        let get_penalty = |target| {
             let list_residents = || object.replicas.iter().filter(move |replica| replica.target == target);
             let is_excluded = list_residents().any(|replica| {
                 failures.unreachable.contains(&replica.id)
@@ -277,6 +274,11 @@ impl FailoverPlanner<'_> {
                 && (!peers.is_empty() || is_write_set_lost(cluster, object, failures))
                 && self.is_compatible(target, peers, link_memory_ticks))
             .then_some(penalty)
+        };
+        let target = self.record.list_placements().iter().find_map(|placement| {
+            Candidates::new(cluster, placement, required_bytes, is_last_resort)
+                .include_slow_targets(draft.includes_slow_targets)
+                .choose_target(peers, self.seed, get_penalty)
         });
         if let Some(target) = target {
             load.add_target(cluster, target);

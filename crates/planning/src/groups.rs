@@ -65,7 +65,7 @@ pub fn get_group_threshold(cluster: &ClusterMap, record: &FileRecord) -> Option<
         (None, _) => policy.inline_length,
         (Some(_), None) => {
             let (_, group_count) =
-                choose_shape(record, geometry, cluster.get_spread(&record.get_placement()));
+                choose_shape(record, geometry, cluster.get_spread(&record.get_striping().placement));
             (group_count > 1).then_some(policy.get_single_group_length())?
         }
         _ => return None,

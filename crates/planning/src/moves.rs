@@ -12,13 +12,32 @@ pub use crate::move_plan::MovePlan;
 use crate::move_plan::is_misplaced;
 use crate::object_sizes::ObjectSizes;
 use crate::placement::{Candidates, Load};
-use crate::shard_moves::ShardPlanner;
+use crate::shard_moves::{ShardPlanner, must_join_migration};
 
 const SMALL_FILE_BYTES: u64 = 4 * MIB;
 
 /// Returns whether the file is sealed, and copying it costs round trips rather than bandwidth.
 pub fn is_small_file(record: &FileRecord) -> bool {
     record.is_immutable() && record.stored_bytes <= SMALL_FILE_BYTES
+}
+
+fn lacks_destination(
+    cluster: &ClusterMap,
+    intent: &MigrationIntent,
+    object: &ObjectRecord,
+    copy: &Replica,
+) -> bool {
+    (copy.is_leaving() || is_misplaced(cluster, intent, copy.target))
+        && object.find_destination(copy.id).is_none()
+}
+
+/// Returns whether the running migration has lost a replica's destination, or must also move data that is newer than it.
+pub fn has_missing_moves(cluster: &ClusterMap, record: &FileRecord, intent: &MigrationIntent) -> bool {
+    record
+        .objects
+        .iter()
+        .any(|object| object.list_copies().any(|copy| lacks_destination(cluster, intent, object, copy)))
+        || record.list_live_shards().any(|(group, shard)| must_join_migration(cluster, intent, group, shard))
 }
 
 /// Plans the moves of a new migration, or the missing destinations of the running one. Takes one of `slow_targets`
@@ -36,7 +55,7 @@ pub fn plan_moves(
     let find_planned = |id| intent.get_planned_moves().iter().find(|planned| planned.source == id);
     // `Some(true)` must move; `Some(false)` moves if it can.
     let classify_replica = |object: &ObjectRecord, replica: &Replica| match record.migration {
-        Some(_) => (replica.is_leaving() && object.find_destination(replica.id).is_none()).then_some(true),
+        Some(_) => lacks_destination(cluster, intent, object, replica).then_some(true),
         None if is_drain => cluster.is_draining(replica.target).then_some(true),
         None if !intent.get_planned_moves().is_empty() => find_planned(replica.id).map(|_| false),
         None => Some(is_misplaced(cluster, intent, replica.target)),
@@ -89,7 +108,8 @@ pub fn plan_moves(
                 let is_used_by_file = old_load.get_counts(cluster, target).0 > 0;
                 let is_suitable = !is_in_use
                     && !object.write_set.is_read_only()
-                    && (is_drain || candidates.is_listed(target));
+                    && (is_drain || candidates.is_listed(target))
+                    && !is_misplaced(cluster, intent, target);
                 let has_free_space = load.has_free_space(cluster, target, required_bytes)
                     && (cluster.is_same_pool(source.target, target)
                         || incoming_bytes.saturating_add(required_bytes)
@@ -121,8 +141,7 @@ pub fn plan_moves(
             }
         }
     }
-    // `plan_shard_repairs` replaces the destinations of a running migration's shards.
-    if record.migration.is_none() && !record.striping.groups.is_empty() {
+    if !record.striping.groups.is_empty() {
         ShardPlanner::new(cluster, record, sizes, &placement, seed).add_moves(
             intent,
             load,

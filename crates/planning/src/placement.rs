@@ -80,6 +80,7 @@ impl Load {
 pub struct Candidates<'a> {
     pub cluster: &'a ClusterMap,
     pub placement: &'a Placement,
+    pool: &'a Option<String>,
     required_bytes: u64,
     includes_draining: bool,
     includes_slow: bool,
@@ -97,6 +98,7 @@ impl<'a> Candidates<'a> {
         Self {
             cluster,
             placement,
+            pool: cluster.resolve_pool(&placement.pool),
             required_bytes,
             includes_draining,
             includes_slow: false,
@@ -122,7 +124,7 @@ impl<'a> Candidates<'a> {
         (self.cluster.is_available(target) || (self.includes_slow && self.cluster.is_working(target)))
             && (server.state == ServerState::Active
                 || (self.includes_draining && !self.cluster.is_drained(target)))
-            && (self.placement.pool.is_none() || self.placement.pool == server.pool)
+            && (self.pool.is_none() || *self.pool == server.pool)
     }
 
     fn has_space(&self, target: TargetId) -> bool {

@@ -12,6 +12,7 @@ use crate::allocation::{has_draining_target, plan_filled_component};
 use crate::cluster::ClusterMap;
 use crate::groups::{choose_geometry, choose_replacement_geometry, get_group_threshold, plan_groups};
 use crate::hash::hash_pair;
+use crate::move_plan::is_misplaced;
 use crate::space::Reservations;
 
 /// A component's index, and the write set of each of its objects.
@@ -129,6 +130,10 @@ pub fn plan_restripe(
         )));
     } else if has_draining_target(cluster, &plan.components) {
         return Err(Abort("the new objects cannot be placed: too few storage servers are active".into()));
+    } else if plan.list_targets().any(|target| is_misplaced(cluster, intent, target)) {
+        return Err(Abort(
+            "too few of the listed storage servers, or of the pool's, are up and have space".into(),
+        ));
     }
     for (target, required_bytes) in planned.list_unwritten_bytes() {
         let space = cluster.get_space(target);

@@ -31,6 +31,16 @@ pub fn lacks_domains(cluster: &ClusterMap, record: &FileRecord, placement: &Plac
     shard_count.is_some_and(|count| cluster.get_spread(placement).domain_count < count)
 }
 
+/// `plan_shard_repairs` replaces the destinations of the shards that already move.
+pub(crate) fn must_join_migration(
+    cluster: &ClusterMap,
+    intent: &MigrationIntent,
+    group: &GroupRecord,
+    shard: &ShardRecord,
+) -> bool {
+    shard.movement.is_none() && !group.is_frozen && is_misplaced(cluster, intent, shard.location.target)
+}
+
 /// Chooses destinations so that no two shards of a group share a failure domain at any of their locations.
 #[derive(Clone)]
 pub(crate) struct ShardPlanner<'a> {
@@ -109,7 +119,8 @@ impl<'a> ShardPlanner<'a> {
         Some(ShardMove { shard: shard.id, destination })
     }
 
-    /// Returns the moves, and the shards that must move and have no destination. `preferred` shards choose first.
+    /// Returns the moves, and the shards that must move and have no destination. `preferred` shards choose first. If
+    /// there are any, each shard tries its own failure domain first, which no other shard of its group can use.
     fn plan_migration(
         &mut self,
         intent: &MigrationIntent,
@@ -121,25 +132,41 @@ impl<'a> ShardPlanner<'a> {
             moves.find(|planned| planned.source == shard.location.replica).map(|planned| planned.destination)
         };
         // `Some(true)` must move; `Some(false)` moves if it can.
-        let classify_shard = |shard: &ShardRecord| match intent.kind {
+        let classify_shard = |group, shard: &ShardRecord| match intent.kind {
+            _ if record.migration.is_some() => {
+                must_join_migration(cluster, intent, group, shard).then_some(true)
+            }
             MigrationKind::Drain => cluster.is_draining(shard.location.target).then_some(true),
             MigrationKind::Rebalance(_) => find_planned(shard).map(|_| false),
             _ => Some(is_misplaced(cluster, intent, shard.location.target)),
         };
         let shards = record.list_live_shards();
         let mut shards: Vec<_> =
-            shards.filter_map(|(group, shard)| Some((classify_shard(shard)?, group, shard))).collect();
+            shards.filter_map(|(group, shard)| Some((classify_shard(group, shard)?, group, shard))).collect();
         shards.sort_by_key(|(must_move, _, shard)| (!preferred.contains(&shard.id), !must_move));
-        let staying = record.list_live_shards().filter(|(_, shard)| classify_shard(shard).is_none());
+        let staying =
+            record.list_live_shards().filter(|&(group, shard)| classify_shard(group, shard).is_none());
         self.load.replace_counts(cluster, staying.map(|(_, shard)| shard.location.target));
         let (mut moves, mut blocked) = (Vec::new(), BTreeSet::new());
         for (must_move, group, shard) in shards {
             let server = cluster.get_server_id(shard.location.target);
-            let planned = self.choose_destination(group, shard, |candidates, target| match intent.kind {
+            let is_allowed = |candidates: &Candidates, target| match intent.kind {
                 MigrationKind::Drain => true,
                 MigrationKind::Rebalance(_) => find_planned(shard) == Some(target),
-                _ => candidates.is_listed(target) && cluster.get_server_id(target) != server,
-            });
+                _ => {
+                    candidates.is_listed(target)
+                        && !is_misplaced(cluster, intent, target)
+                        && cluster.get_server_id(target) != server
+                }
+            };
+            let domain = cluster.get_domain(shard.location.target);
+            let stays_in_domain = |candidates: &Candidates, target| {
+                cluster.get_domain(target) == domain && is_allowed(candidates, target)
+            };
+            let planned = (!preferred.is_empty())
+                .then(|| self.choose_destination(group, shard, stays_in_domain))
+                .flatten()
+                .or_else(|| self.choose_destination(group, shard, is_allowed));
             match planned {
                 Some(planned) => moves.push(planned),
                 // The end of the fill frees a frozen group.

@@ -99,7 +99,15 @@ impl FileRecord {
         self.striping.requested.as_ref().map_or_else(Cow::default, Cow::Borrowed)
     }
 
-    /// Returns the constraints for new replicas: the running migration's if it has any, else the file's.
+    /// Returns the constraints for new data, in order of preference. The file's own come first, because an abort would
+    /// leave the data where it is, and because a migration's destinations must not decide whether writes proceed.
+    pub fn list_placements(&self) -> Vec<Placement> {
+        let own = self.get_striping().placement.clone();
+        let requested = Some(self.get_placement()).filter(|requested| *requested != own);
+        [own].into_iter().chain(requested).collect()
+    }
+
+    /// Returns the constraints for destinations: the running migration's if it has any, else the file's.
     pub fn get_placement(&self) -> Placement {
         let requested = self.migration.as_ref().and_then(|migration| migration.intent.get_placement());
         let stored = self.striping.requested.as_ref().map(|striping| &striping.placement);

@@ -16,7 +16,7 @@ use super::{Reconciler, Step};
 const REPACK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Step<'_> {
-    fn needs_narrower_groups(&self) -> bool {
+    pub(super) fn needs_narrower_groups(&self) -> bool {
         // Drains and repairs leave the file's list of servers if they must.
         let placement = Placement { servers: Vec::new(), ..self.record.get_placement() };
         lacks_domains(self.cluster, self.record, &placement)

@@ -121,6 +121,9 @@ impl Reconciler {
     }
 
     pub(super) fn plan_write_or_seal(&mut self, step: &mut Step) {
+        if step.has_writers || self.generation.has_write_demands() {
+            record_pool_shortage(step);
+        }
         if self.generation.has_write_demands() {
             match plan_write(step, &self.generation.write_ranges, hash_pair(self.seed, step.record.revision))
             {
@@ -155,6 +158,15 @@ impl Reconciler {
         } else if is_demanded || step.is_due(align_to_batch(idle_since + delay)) {
             step.changes.push(FileChange::BeginSeal);
         }
+    }
+}
+
+fn record_pool_shortage(step: &Step) {
+    let min_copies = step.record.get_min_copy_count(step.controller.options.min_copies);
+    if let Some(pool) = &step.record.get_striping().placement.pool
+        && !step.cluster.has_writable_domains(pool, min_copies.into())
+    {
+        step.controller.pool_shortages.lock().insert(pool.clone(), step.now);
     }
 }
 

@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use stripefs_controller_state::command::file::FileChange;
+use stripefs_controller_state::command::shard::ShardChange;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::begin::create_drain_intent;
 use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
@@ -11,7 +12,7 @@ use stripefs_controller_state::migration::swap::is_ready_to_swap;
 use stripefs_controller_state::record::{FileRecord, MigrationKind, RepackCause, RunningMigration};
 use stripefs_layout::{BootTime, MigrationId, TargetId};
 use stripefs_planning::hash::hash_pair;
-use stripefs_planning::moves::{is_small_file, plan_moves, plan_swap};
+use stripefs_planning::moves::{has_missing_moves, is_small_file, plan_moves, plan_swap};
 use stripefs_planning::shard_moves::lacks_domains;
 use stripefs_protocol::metadata::{ServerState, WaitReason};
 
@@ -159,11 +160,8 @@ impl Reconciler {
             return None;
         }
         let abort = |reason: &str| Some(MigrationChange::Abort { id: migration.id, reason: reason.into() });
-        let lacks_destination = record.objects.iter().any(|object| {
-            object.list_copies().any(|copy| copy.is_leaving() && object.find_destination(copy.id).is_none())
-        });
         let blocked_shards = self.list_blocked_origins(step);
-        if lacks_destination || !blocked_shards.is_empty() {
+        if has_missing_moves(cluster, record, &migration.intent) || !blocked_shards.is_empty() {
             let seed = hash_pair(self.get_placement_seed(), migration.retry_count.into());
             let mut plan = plan_moves(
                 cluster,
@@ -180,6 +178,9 @@ impl Reconciler {
                 return abort(reason);
             } else if plan.blocked_targets.is_empty() {
                 self.migration.blocked_since = None;
+                if !plan.shard_moves.is_empty() {
+                    step.changes.push(FileChange::Shards(ShardChange::Move(plan.shard_moves)));
+                }
                 return Some(MigrationChange::ReplaceDestinations(plan.moves));
             }
             step.is_due(step.now + DRAIN_RETRY_DELAY);

@@ -12,7 +12,7 @@ use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::restripe::{RestripeBlocker, plan_restripe};
 use stripefs_planning::space::Reservations;
-use stripefs_protocol::metadata::WaitReason;
+use stripefs_protocol::metadata::{MigrationCause, WaitReason};
 use stripefs_protocol::storage::ObjectStatus;
 
 use super::admission::{Admission, build_request};
@@ -110,7 +110,11 @@ impl Reconciler {
         let (cluster, record, min_copies) = (step.cluster, step.record, step.controller.options.min_copies);
         let seed = hash_pair(self.seed, id.0);
         let create_plan = |sizes| plan_restripe(cluster, record, intent, sizes, min_copies, seed);
-        if step.awaits_space_account() {
+        if intent.get_cause() == MigrationCause::Drain && !step.needs_narrower_groups() {
+            return Err(RestripeBlocker::Abort(
+                "the drain was cancelled, or no longer needs a repack".into(),
+            ));
+        } else if step.awaits_space_account() {
             return Ok(false);
         } else if self.restripe.awaits_space {
             // The last known sizes spare the file's writers a seal for each try.

@@ -15,6 +15,8 @@ use crate::Controller;
 const DISCOVERY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// An overloaded leader counts few ticks, and its discovery then takes longer than a client waits.
 const MAX_DISCOVERY_WAIT: Duration = Duration::from_secs(2);
+/// Outlasts the interval of the scan that visits the files with writers.
+const POOL_SHORTAGE_LIFETIME: Duration = Duration::from_secs(15);
 
 impl Controller {
     /// Returns once every storage server has found this leader, or has had the time to.
@@ -46,6 +48,9 @@ impl Controller {
         let (survey, are_counts_current) = self.get_survey().await?;
         let has_pending_domain_check = self.has_pending_domain_check();
         let (suspension, shared_domain_servers) = (self.get_suspension(), self.list_shared_domain_servers());
+        let (now, shortages) = (self.runtime.get_boot_time(), self.pool_shortages.lock().clone());
+        let shortages = shortages.into_iter().filter(|(_, time)| now < *time + POOL_SHORTAGE_LIFETIME);
+        let unavailable_pools = shortages.map(|(pool, _)| pool).collect();
         let mut pools = self.cluster.read().pools.clone();
         pools.retain(|_, pool| pool.space.is_near_limit());
         self.read_state_in_background(move |view, counters| {
@@ -63,6 +68,7 @@ impl Controller {
                 suspension,
                 shared_domain_servers,
                 has_pending_domain_check,
+                unavailable_pools,
                 nearly_full_pools: pools.into_keys().collect(),
                 damaged_file_count: match damaged_files.len() {
                     count @ ..DataStatus::MAX_LISTED_FILE_COUNT => count as u64,

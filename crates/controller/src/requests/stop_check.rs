@@ -146,7 +146,7 @@ fn can_replace_members(
     spare: &[TargetId],
     min_copies: u8,
 ) -> bool {
-    let pool = record.get_placement().pool;
+    let pool = cluster.resolve_pool(&record.get_placement().pool).clone();
     let in_pool =
         stopped.iter().filter(|&&target| pool.is_none() || pool == cluster.get_server(target).record.pool);
     let stopped_bytes =

@@ -238,6 +238,12 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
         summarize_subjects(list_needed_servers().filter_map(describe_blocker)),
         "remove the cause that `migration list` shows, add servers, or run `server drain --cancel`",
     );
+    add_check(
+        Severity::Warning,
+        "POOL_UNAVAILABLE",
+        summarize_subjects(data.unavailable_pools.iter().map(|name| format!("pool {}", escape_text(name)))),
+        "start or add servers of the pool, or select another one with `setstripe -p` and `migrate -p`",
+    );
     let shared_domain_servers =
         status.servers.iter().filter(|server| data.shared_domain_servers.contains(&server.id));
     add_check(

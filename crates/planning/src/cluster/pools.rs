@@ -84,7 +84,7 @@ impl ClusterMap {
                 *bytes = bytes.saturating_add(self.get_space(target).get_unreserved_bytes());
             }
             PoolCoding::new(
-                self.coding.choose_default_geometry(self.spreads[name]),
+                self.coding.choose_default_geometry(self.spreads.get(name).copied().unwrap_or_default()),
                 domains.into_values().collect(),
             )
         };

@@ -29,20 +29,41 @@ impl ClusterMap {
         })
     }
 
+    /// Returns `pool`, or else `None` for all pools if it has no target that is neither lost nor drained. Its files
+    /// would otherwise never be written or repaired again.
+    pub fn resolve_pool<'a>(&self, pool: &'a Option<String>) -> &'a Option<String> {
+        if self.spreads.contains_key(pool) { pool } else { &None }
+    }
+
+    /// Returns whether the servers of `pool` that are up and not drained have `min_count` failure domains.
+    pub fn has_writable_domains(&self, pool: &str, min_count: usize) -> bool {
+        let mut domains = BTreeSet::new();
+        self.ring.iter().any(|&target| {
+            self.get_server(target).record.pool.as_deref() == Some(pool)
+                && self.is_reachable(target)
+                && !self.is_drained(target)
+                && domains.insert(self.get_domain(target))
+                && domains.len() >= min_count
+        })
+    }
+
     /// Returns how many failure domains and targets of `placement` are in service.
     pub fn get_spread(&self, placement: &Placement) -> Spread {
         if placement.servers.is_empty() {
-            return self.spreads.get(&placement.pool).copied().unwrap_or_default();
+            return self.spreads.get(self.resolve_pool(&placement.pool)).copied().unwrap_or_default();
         }
-        let targets = self.list_targets_in_service(&placement.pool);
+        let targets = self.list_targets_in_service(self.resolve_pool(&placement.pool));
         self.compute_spread(targets.filter(|&target| placement.servers.contains(&self.get_server_id(target))))
     }
 
     /// Keeps the cost of a new file independent of the cluster's size.
     pub(super) fn update_spreads(&mut self) {
-        let pools = self.pools.keys().filter(|pool| pool.is_some()).chain([&None]);
-        let spreads =
-            pools.map(|pool| (pool.clone(), self.compute_spread(self.list_targets_in_service(pool))));
+        let targets =
+            self.targets.keys().filter(|&&target| !self.is_lost(target) && !self.is_drained(target));
+        let pools = targets.map(|&target| &self.get_server(target).record.pool).chain([&None]);
+        let spreads = BTreeSet::from_iter(pools)
+            .into_iter()
+            .map(|pool| (pool.clone(), self.compute_spread(self.list_targets_in_service(pool))));
         self.spreads = BTreeMap::from_iter(spreads);
     }
 }

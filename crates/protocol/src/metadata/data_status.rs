@@ -23,6 +23,8 @@ pub struct DataStatus {
     pub has_pending_domain_check: bool,
     /// The pools that have little more than their headroom left.
     pub nearly_full_pools: Vec<Option<String>>,
+    /// A recent write found too few servers in these.
+    pub unavailable_pools: Vec<String>,
     /// See [`UnreadableCause::Damaged`].
     pub damaged_file_count: u64,
     /// The first of them.

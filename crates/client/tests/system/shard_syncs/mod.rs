@@ -1,6 +1,7 @@
 //! The leader's syncs of shards.
 
 mod migration;
+mod placement;
 mod read_errors;
 mod repair;
 mod repair_priority;

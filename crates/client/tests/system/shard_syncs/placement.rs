@@ -1,0 +1,147 @@
+//! A migration's placement applies to all data at its swap, and to none before.
+
+use stripefs_layout::StripingChange;
+use stripefs_protocol::metadata::{CancelMigration, MigrationCause};
+
+use super::*;
+
+fn select_pool(name: &str) -> Placement {
+    Placement { pool: Some(name.into()), ..Placement::default() }
+}
+
+/// The first `old_count` servers are in pool `old`, and the others in `new`. `shared_count` failure domains have a
+/// server of each pool.
+async fn start_pools(old_count: u8, new_count: u8, shared_count: u8) -> Setup {
+    let mut options = MetadataOptions::default();
+    (options.controller.coding.min_fragment_length, options.controller.coding.inline_length) =
+        (8 * KIB as u32, 4 * UNIT);
+    let cluster = Cluster::start_sized(old_count + new_count, options, |host, options| {
+        let is_old = host <= old_count;
+        options.pool = Some(if is_old { "old" } else { "new" }.into());
+        options.failure_domain = format!("rack-{}", if is_old { host } else { host - shared_count });
+    })
+    .await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    Setup { cluster, client }
+}
+
+/// Returns a file in pool `old` that gets its second component and its group when it grows.
+async fn create_short_file(setup: &Setup) -> CodedFile {
+    let mut striping =
+        Striping { placement: select_pool("old"), ..Striping::new(UNIT, StripeCount::AtMost(2)) };
+    striping.components.push(striping.components[0].clone());
+    striping.components[0].end = 4 * UNIT;
+    let options = OpenOptions { striping: Some(striping), ..OpenOptions::for_creating(0o644) };
+    let file = setup.client.open_path(ROOT, "/file", &options).await.unwrap();
+    CodedFile { file, values: Mutex::new(vec![0; UNIT_COUNT as usize]) }
+}
+
+async fn write_units(file: &CodedFile, indexes: std::ops::Range<u64>) {
+    for index in indexes {
+        file.write_unit(index, index as u8 + 1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_that_is_allocated_during_a_migration_ends_in_the_pool_of_its_outcome() {
+    for is_cancelled in [true, false] {
+        let setup = start_pools(6, 6, 0).await;
+        let file = create_short_file(&setup).await;
+        write_units(&file, 0..4).await;
+        let id = setup.start_migration(&file, select_pool("new"), Some(UNIT)).await;
+        wait_until("it copies", async || setup.get_report(id).await.phase == MigrationPhase::Copying).await;
+        write_units(&file, 4..UNIT_COUNT).await;
+        if is_cancelled {
+            setup.client.get_administration().call(CancelMigration { id }).await.unwrap();
+        }
+        assert_eq!(setup.wait_for_migration(id).await == MigrationPhase::Finished, !is_cancelled);
+        setup.wait_until_empty(&Vec::from_iter(if is_cancelled { 6..12 } else { 0..6 })).await;
+        assert!(setup.count_shard_bytes(0..12) > 0);
+        file.assert_content().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_grows_and_fails_over_while_its_migration_has_lost_a_destination() {
+    let setup = start_pools(4, 2, 0).await;
+    let file = create_short_file(&setup).await;
+    write_units(&file, 0..4).await;
+    let id = setup.start_migration(&file, select_pool("new"), Some(100)).await;
+    wait_until("it copies", async || setup.get_report(id).await.phase == MigrationPhase::Copying).await;
+    let source = (0..4).find(|&index| setup.cluster.disks[index].get_usage().replica_count > 0).unwrap();
+    [source, 4, 5].into_iter().for_each(|index| drop(setup.disconnect_server(index)));
+    write_units(&file, 0..UNIT_COUNT).await;
+    file.assert_content().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_of_a_retired_pool_uses_the_other_servers_but_no_migration_into_it_succeeds() {
+    let setup = start_pools(2, 5, 0).await;
+    let file = create_short_file(&setup).await;
+    setup.destroy_servers(&[0, 1]).await;
+    write_units(&file, 0..UNIT_COUNT).await;
+    file.assert_content().await;
+    assert_eq!(setup.get_status().await.data.unavailable_pools, ["old"]);
+    let id = setup.start_migration(&file, select_pool("old"), None).await;
+    assert!(matches!(setup.wait_for_migration(id).await, MigrationPhase::Aborted { .. }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_fails_over_and_is_rebuilt_after_its_pool_was_renamed() {
+    let mut setup = start_pools(7, 0, 0).await;
+    let file = create_short_file(&setup).await;
+    write_units(&file, 0..UNIT_COUNT).await;
+    for index in 0..7 {
+        let disk = setup.cluster.disks[index].take_snapshot();
+        setup.cluster.restart_server_with(index, disk, |_, options| options.pool = Some("new".into())).await;
+        setup.wait_until_redundant().await;
+    }
+    let servers = Vec::from_iter(setup.list_shard_servers());
+    setup.destroy_servers(&servers[..1]).await;
+    file.write_during(setup.wait_until_redundant()).await;
+    setup.assert_redundancy(&file, [servers[1]]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_shard_finds_a_destination_in_a_pool_that_shares_failure_domains() {
+    let setup = start_pools(6, 6, 3).await;
+    for index in 0..8 {
+        let file = setup.create_named_file(&format!("/{index}"), Coding::Automatic, select_pool("old")).await;
+        let id = setup.start_migration(&file, select_pool("new"), None).await;
+        assert_eq!(setup.wait_for_migration(id).await, MigrationPhase::Finished);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restripe_aborts_instead_of_using_a_server_outside_its_list() {
+    let setup = Setup::start(6).await;
+    let file = setup.create_named_file("/file", Coding::Disabled, create_placement(0..3)).await;
+    drop(setup.disconnect_server(5));
+    sleep_seconds(5).await;
+    let (administration, change) = (setup.client.get_administration(), StripingChange::default());
+    let id = administration.start_conversion(file.file.get_id(), change, create_placement(4..6), None).await;
+    let phase = setup.wait_for_migration(id.unwrap()).await;
+    assert!(matches!(&phase, MigrationPhase::Aborted { reason } if reason.contains("listed")), "{phase:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_drain_aborts_its_queued_repacks() {
+    let setup = Setup::start_with(6, |options| options.controller.target_slot_count = 1).await;
+    let mut files = Vec::new();
+    for index in 0..4 {
+        files.push(
+            setup.create_named_file(&format!("/{index}"), Coding::Automatic, Placement::default()).await,
+        );
+    }
+    setup.cluster.change_durations.iter().for_each(|duration| *duration.lock() = Duration::from_millis(20));
+    setup.set_state([0], ServerState::Draining).await;
+    wait_until("repacks are queued", async || setup.get_status().await.data.queued_migration_count >= 3)
+        .await;
+    setup.set_state([0], ServerState::Active).await;
+    let mut aborted_count = 0;
+    for id in (1..=3).map(MigrationId) {
+        assert_eq!(setup.get_report(id).await.cause, MigrationCause::Drain);
+        aborted_count += usize::from(setup.wait_for_migration(id).await != MigrationPhase::Finished);
+    }
+    assert!(aborted_count >= 2, "{aborted_count}");
+}
