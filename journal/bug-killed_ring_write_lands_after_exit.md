@@ -6,7 +6,7 @@
 
 **Cause.** An asynchronous request gets no `INTERRUPT`, and neither an exit nor an unlock waits for it. The mount retried it without limit.
 
-**Fix.** A read or write that runs for 250 ms polls its process, and is cancelled once that is killed or exits. `FLUSH` waits for the writes of its descriptor table, and an unlock for all writes of the file. A write that such a request has overtaken is refused if its process is exiting.
+**Fix.** A read or write that runs for 250 ms polls its process, and is cancelled once that is killed or exits. `FLUSH` waits for the writes of its descriptor table, and an unlock for its process's asynchronous writes. A write that such a request has overtaken is refused if its process is exiting.
 
 A process that has registered the file and closed its descriptor sends no `FLUSH` at its exit, so nothing can delay that. Its write is cancelled too, but can land up to 5 s after the exit. Its `flock` and open file description locks last until then.
 

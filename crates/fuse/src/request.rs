@@ -13,7 +13,8 @@ use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 
 use crate::accounting::{Accounting, RequestClass};
-use crate::inspection::Thread;
+use crate::convert::to_file_id;
+use crate::inspection::{Direction, Origin, Thread, Transfer};
 use crate::kernel_inode::Writer;
 use crate::reply::Respond;
 use crate::session_threads::SessionThreads;
@@ -37,8 +38,8 @@ struct RunningRequest {
     /// The main thread of the caller's process. An asynchronous request can outlive the calling thread.
     process: OnceLock<Thread>,
     defers_cancellation: AtomicBool,
-    /// The file and the descriptor table of a direct write.
-    write: OnceLock<(INodeNo, LockOwner)>,
+    /// The file, the descriptor table and the thread of a direct write.
+    write: OnceLock<(INodeNo, LockOwner, Thread)>,
     reply: SetOnce<()>,
 }
 
@@ -106,8 +107,12 @@ impl Caller {
         Some(self.has_fatal_signal() || self.request.process.get()?.is_process_exiting())
     }
 
-    /// The kernel sends no interrupt for a request that `may_be_asynchronous`, and its process can exit without it.
-    async fn wait_for_kill(&self, may_be_asynchronous: bool) {
+    /// The kernel sends no interrupt for an asynchronous read or write, and its process can exit without it.
+    /// It must follow the first poll of the operation.
+    async fn wait_for_kill(&self, class: RequestClass) {
+        // A write-back names the thread that has flushed the pages, and must outlive it.
+        let may_be_asynchronous = (matches!(class, RequestClass::Read) || self.request.write.get().is_some())
+            && self.thread_id != 0;
         if may_be_asynchronous {
             _ = timeout(EXIT_POLL_INTERVAL, self.wait_for_interrupt()).await;
         } else {
@@ -131,6 +136,39 @@ impl Caller {
             sleep(if self.is_interrupted() { SIGNAL_POLL_INTERVAL } else { EXIT_POLL_INTERVAL }).await;
         }
     }
+}
+
+/// Omits the `writes` of other processes than that of `caller`, and those whose thread waits for them in a plain call.
+async fn select_asynchronous_writes(
+    caller: &Caller,
+    node: INodeNo,
+    writes: Vec<Arc<RunningRequest>>,
+) -> Vec<Arc<RunningRequest>> {
+    let (process, mut writes_by_thread) =
+        (caller.get_thread().find_main_thread(), FxHashMap::<u32, Vec<_>>::default());
+    for request in writes {
+        let Some(&(_, _, thread)) = request.write.get() else { continue };
+        let writer = request.process.get().copied().or_else(|| thread.find_main_thread());
+        if writer.zip(process).is_none_or(|(writer, process)| writer.0 == process.0) {
+            writes_by_thread.entry(thread.0).or_default().push(request);
+        }
+    }
+    let transfer = Transfer {
+        file: to_file_id(node),
+        direction: Direction::Write,
+        offset: 0,
+        length: 0,
+        is_at_old_position: false,
+    };
+    let mut selected_writes = Vec::new();
+    for (thread_id, requests) in writes_by_thread {
+        if requests.len() > 1
+            || !matches!(Thread(thread_id).find_origin(transfer).await, Some(Origin::Call { .. }))
+        {
+            selected_writes.extend(requests);
+        }
+    }
+    selected_writes
 }
 
 pub(crate) struct RequestRunner {
@@ -176,13 +214,14 @@ impl RequestRunner {
         owner: LockOwner,
     ) -> Result<(), Errno> {
         let requests = self.requests.lock();
-        caller.request.write.get_or_init(|| (node, owner));
+        caller.request.write.get_or_init(|| (node, owner, caller.get_thread()));
         let is_overtaken = caller.request_id < self.last_barrier_id.load(Ordering::SeqCst);
         drop(requests);
         if is_overtaken && caller.is_process_exiting() == Some(true) { Err(Errno::EINTR) } else { Ok(()) }
     }
 
-    /// Returns once the running direct writes to `node` have taken effect or never can: those of `owner`, or all.
+    /// Returns once the running direct writes to `node` have taken effect or never can: those of `owner`, or
+    /// else the asynchronous ones of the caller's process.
     /// The kernel lets a process release its locks and exit while its asynchronous writes are running.
     pub(crate) async fn wait_for_writes(&self, caller: &Caller, node: INodeNo, owner: Option<LockOwner>) {
         self.last_barrier_id.fetch_max(caller.request_id, Ordering::SeqCst);
@@ -192,7 +231,10 @@ impl RequestRunner {
                 .get()
                 .is_some_and(|write| write.0 == node && owner.is_none_or(|owner| write.1 == owner))
         };
-        let writes = Vec::from_iter(self.requests.lock().values().filter(is_selected).cloned());
+        let mut writes = Vec::from_iter(self.requests.lock().values().filter(is_selected).cloned());
+        if owner.is_none() && !writes.is_empty() {
+            writes = Box::pin(select_asynchronous_writes(caller, node, writes)).await;
+        }
         for write in writes {
             write.reply.wait().await;
         }
@@ -225,14 +267,11 @@ impl RequestRunner {
         let (id, requests) = (request.request_id(), self.requests.clone());
         requests.lock().insert(id, caller.request.clone());
         let journal = client.open_journal(caller.request_id, caller.is_resent);
-        let may_be_asynchronous =
-            matches!(class, RequestClass::Read | RequestClass::Write) && caller.thread_id != 0;
         // Each future that wraps it would otherwise hold and move its own copy.
         let operation = journal.record_call(Box::pin(operation(caller.clone())));
         let task = Box::pin(async move {
             // Once the process is gone, its change must not land on its successor's data.
-            let result =
-                client.run_until_cancelled(operation, caller.wait_for_kill(may_be_asynchronous)).await;
+            let result = client.run_until_cancelled(operation, caller.wait_for_kill(class)).await;
             tracing::trace!(request = std::any::type_name::<F>(), duration = ?start_time.elapsed());
             reply.respond(result.unwrap_or(Err(Errno::EINTR)));
             // Until now, the kernel could have resent the request.

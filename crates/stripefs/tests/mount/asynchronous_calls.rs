@@ -33,7 +33,7 @@ fn ring_write_takes_no_effect_after_its_process_has_exited_or_its_lock_is_releas
         let child =
             ChildProcess::start_blocked(SYS_io_uring_enter, || _ = write_with_ring(&killed, 0, b"new", 0));
         let file = unlocked.try_clone().unwrap();
-        let writer = spawn_blocked_thread(SYS_io_uring_enter, move || write_with_ring(&file, 0, b"new", 0));
+        let writer = spawn_blocked_thread(SYS_io_uring_enter, move || write_with_ring(&file, 1, b"new", 0));
         wait_for_running_request(cluster);
         let unlock =
             std::thread::spawn(move || control_lock(&unlocked, F_OFD_SETLK, F_UNLCK, 0..0).map(|_| unlocked));
@@ -139,5 +139,44 @@ fn concurrent_requests_of_a_thread_with_many_descriptors_occupy_few_threads_of_t
         // An idle blocking thread exits after 10 s.
         let count = fs::read_dir(&threads).unwrap().count();
         assert!(count < initial_count + 16, "the mount's thread count rose from {initial_count} to {count}");
+    });
+}
+
+#[test]
+fn unlock_waits_for_no_plain_write() {
+    run_with_mounts(1, "defaults", |cluster| {
+        let [file, locked] = [0, 0].map(|mount_index| cluster.open_file(mount_index, "file"));
+        file.write_all_at(b"old data", 0).unwrap();
+        control_lock(&locked, F_OFD_SETLK, F_WRLCK, 4..8).unwrap();
+        let pause = pause_storage_servers(cluster);
+        let writer = spawn_blocked_thread(libc::SYS_pwrite64, move || file.write_at(b"new", 0));
+        rustix::fs::statfs(cluster.get_mount_point(0)).unwrap();
+        let unlock =
+            std::thread::spawn(move || control_lock(&locked, F_OFD_SETLK, F_UNLCK, 4..8).map(|_| locked));
+        wait_until("the unlock returns", || unlock.is_finished());
+        drop(pause);
+        unlock.join().unwrap().unwrap();
+        writer.handle.join().unwrap().unwrap();
+    });
+}
+
+#[test]
+fn write_back_outlives_the_exit_that_has_started_it() {
+    run_with_mounts(1, "defaults", |cluster| {
+        let file = cluster.open_file(0, "file");
+        file.write_all_at(b"old", 0).unwrap();
+        let (mut reader, mut writer) = std::io::pipe().unwrap();
+        let child = ChildProcess::start_blocked(libc::SYS_read, || {
+            let mapping = Mapping::new(&file, 3);
+            mapping.store_byte(0, b'O');
+            std::mem::forget(mapping);
+            _ = std::io::Read::read(&mut reader, &mut [0]);
+        });
+        let pause = pause_storage_servers(cluster);
+        std::io::Write::write_all(&mut writer, &[0]).unwrap();
+        wait_for_running_request(cluster);
+        drop(pause);
+        child.kill_and_wait();
+        assert_eq!(read_content(&file), b"Old");
     });
 }
