@@ -6,7 +6,7 @@
 
 **Cause.** A truncate through a handle counted as the kernel's clean-up after a failed write, unless its thread was in `ftruncate`.
 
-**Fix.** Only `io_submit` proves the clean-up. In any other call, a size that the kernel cannot have cached is a real truncate.
+**Fix.** A truncate is real too if a ring of the caller has such an entry for that file and size, and the kernel cannot have cached that size. If the entry's slot is reused first, or the request is resent, it still fails with `EIO`.
 
 **Test.** `ring::ring_truncate_changes_the_size`.
 

@@ -64,9 +64,11 @@ impl MatchedEntries {
         let Some(best_rank) = entries.iter().filter_map(get_rank).max() else { return Ok(None) };
         let candidates = Vec::from_iter(entries.iter().filter(|entry| get_rank(entry) == Some(best_rank)));
         let entry = *candidates[0];
-        if transfer.is_at_old_position
-            && candidates.iter().any(|other| other.uses_position != entry.uses_position)
-        {
+        // A read at the end of the file completes without a request, so the latest read of a ring decides.
+        let is_conflict = |other: &&RingEntry| {
+            other.uses_position != entry.uses_position && (is_write || other.id.ring != entry.id.ring)
+        };
+        if transfer.is_at_old_position && candidates.iter().any(is_conflict) {
             return Err(AmbiguousEntries);
         }
         let (_, is_new) = best_rank;

@@ -159,12 +159,23 @@ impl Thread {
         self.has_exited() && list_threads().all(|thread| is_exiting(&thread.path()))
     }
 
-    /// Returns `None` for `io_uring`, whose truncates and writes can run during any call.
-    pub(crate) async fn is_in_ftruncate(self) -> Option<bool> {
+    /// Returns `None` also if a ring has a truncate of `file` to `size`, because that entry may have completed.
+    pub(crate) async fn is_in_ftruncate(self, file: FileId, size: u64) -> Option<bool> {
+        let transfer = Transfer {
+            file,
+            direction: Direction::Write,
+            offset: size,
+            length: 0,
+            is_at_old_position: false,
+        };
         match SystemCall::read(self, SLEEP_TIMEOUT).await? {
-            SystemCall::Truncate => Some(true),
-            SystemCall::Submit(_) => Some(false),
-            _ => None,
+            SystemCall::Ring => {
+                match inspect_rings(self, move |rings| ring::scan_rings(self, rings, transfer)).await {
+                    Some(RingScan { has_truncate: true, .. }) => None,
+                    _ => Some(false),
+                }
+            }
+            call => Some(call == SystemCall::Truncate),
         }
     }
 
@@ -228,6 +239,10 @@ impl Thread {
                 if self.has_descriptor(*descriptor, transfer) =>
             {
                 return Some(Origin::Call { uses_position: *uses_position });
+            }
+            // A read at the end of the file sends no request, so its entry would match this one.
+            (Some(SystemCall::Splice), Direction::Read) if transfer.is_at_old_position => {
+                return Some(Origin::Call { uses_position: false });
             }
             _ => self.is_inspectable().then_some(())?,
         }
@@ -342,7 +357,7 @@ mod tests {
         assert!(Thread(std::process::id()).is_inspectable() && !Thread(0).is_inspectable());
         assert_eq!(Thread(0).find_write_call(transfer).await, None);
         assert_eq!(Thread(0).find_origin(transfer).await, None);
-        assert_eq!(Thread(0).is_in_ftruncate().await, None);
+        assert_eq!(Thread(0).is_in_ftruncate(FileId(2), 0).await, None);
         assert_eq!(Thread(0).has_fatal_signal(), None);
     }
 

@@ -16,6 +16,8 @@ const ENTRIES_OFFSET: u64 = 0x1000_0000;
 const MAX_ENTRY_COUNT: u32 = 32_768;
 /// `IOSQE_FIXED_FILE`: the entry names a registered file in place of a descriptor.
 const FIXED_FILE_FLAG: u8 = 1;
+/// `IORING_OP_FTRUNCATE`.
+const FTRUNCATE_OPCODE: u8 = 55;
 /// The offset of an entry that uses the file position.
 const POSITION_OFFSET: u64 = u64::MAX;
 
@@ -64,6 +66,8 @@ pub(crate) struct RingScan {
     pub(crate) entries: Vec<RingEntry>,
     /// Some entry for the same file has an explicit offset.
     pub(crate) has_explicit_offsets: bool,
+    /// Some entry truncates the file to the request's offset.
+    pub(super) has_truncate: bool,
 }
 
 /// Where this kernel keeps the tail and the entry count in a ring's first page. `None` if it lacks `io_uring`.
@@ -200,6 +204,8 @@ pub(super) fn scan_rings(thread: Thread, ring_descriptors: &[i32], transfer: Tra
         let ring = rustix::fs::fstat(&ring).ok()?.st_ino;
         for sequence in (1..=entry_count).map(|age| tail.wrapping_sub(age)) {
             let entry: RawEntry = slots.read_value((sequence % entry_count) as usize * size_of::<RawEntry>());
+            scan.has_truncate |= (entry.opcode, entry.offset) == (FTRUNCATE_OPCODE, transfer.offset)
+                && entry.get_descriptor().is_none_or(&mut has_file);
             if entry.decode_opcode().is_some() && entry.get_descriptor().is_none_or(&mut has_file) {
                 scan.has_explicit_offsets |= entry.offset != POSITION_OFFSET;
                 scan.entries.extend(entry.match_request(EntryId { ring, sequence }, thread, transfer));

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle};
 use stripefs_client::{FileLock, LockKind, LockRequest};
+use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
 
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
@@ -34,9 +35,15 @@ fn to_lock_errno(error: stripefs_client::Error) -> Errno {
 }
 
 /// Waits for the releases of descriptors that this mount's programs have already closed.
-async fn wait_for_pending_releases(open_file: &OpenFile) {
+async fn wait_for_pending_releases(open_file: &OpenFile, is_soft: bool) -> Result<()> {
+    let mut count = open_file.inode.pending_release_count.subscribe();
     // The handle keeps the sender alive.
-    let _ = open_file.inode.pending_release_count.subscribe().wait_for(|count| *count == 0).await;
+    let wait = async { _ = count.wait_for(|count| *count == 0).await };
+    if is_soft {
+        return tokio::time::timeout(UNREACHABLE_TIMEOUT, wait).await.map_err(|_| Errno::ENOLCK);
+    }
+    wait.await;
+    Ok(())
 }
 
 /// Converts a range that the kernel has computed from an inflated size.
@@ -59,7 +66,7 @@ impl FileSystem {
         request: LockRequest,
     ) -> Result<Option<FileLock>> {
         let open_file = self.files.get(handle)?;
-        wait_for_pending_releases(&open_file).await;
+        wait_for_pending_releases(&open_file, self.is_soft).await?;
         open_file.file.test_lock(deflate_range(&open_file, request).await?).await.map_err(to_lock_errno)
     }
 
@@ -72,7 +79,7 @@ impl FileSystem {
         waits: bool,
     ) -> Result<()> {
         let open_file = self.files.get(handle)?;
-        wait_for_pending_releases(&open_file).await;
+        wait_for_pending_releases(&open_file, self.is_soft).await?;
         open_file.inode.has_had_locks.store(true, Ordering::SeqCst);
         let request = deflate_range(&open_file, request).await?;
         let is_unlock = request.kind == LockKind::Unlock;

@@ -40,8 +40,9 @@ impl FileSystem {
         let open_file = handle.and_then(|handle| self.files.get(handle).ok());
         let inode = self.acquire_inode(file);
         let holder = if changes.size.is_some() { LockHolder::Truncate } else { LockHolder::SizeUser };
-        // The request retires the sizes that the kernel may have read before it.
-        let may_be_kernel_size = changes.size.is_some_and(|size| inode.may_be_kernel_size(size));
+        // The request retires the sizes that the kernel may have read before it, as it has in an earlier worker.
+        let may_be_kernel_size =
+            caller.is_resent || changes.size.is_some_and(|size| inode.may_be_kernel_size(size));
         let request = inode.begin_locked_request(holder);
         if changes.size.is_some_and(|size| size > MAX_FILE_SIZE) {
             // This also ends the kernel's own truncate to an inflated size.
@@ -50,7 +51,7 @@ impl FileSystem {
         // After a failed asynchronous write the kernel truncates the file to its cached size, which would remove
         // concurrent writes of other mounts. That request has the fields of `ftruncate`.
         if let (Some(open_file), Some(size)) = (&open_file, changes.size)
-            && !caller.get_thread().is_in_ftruncate().await.unwrap_or(!may_be_kernel_size)
+            && !caller.get_thread().is_in_ftruncate(file, size).await.unwrap_or(!may_be_kernel_size)
         {
             let file_size = open_file.file.get_size().await.map_err(to_errno)?;
             if file_size != size {

@@ -47,13 +47,16 @@ fn close_on_a_soft_mount_releases_its_locks_after_an_outage() {
         let other_file = cluster.open_file(0, "other");
         replicas.iter().for_each(|node| cluster.pause_node(*node).unwrap());
         drop(file.try_clone().unwrap());
+        let copy = file.try_clone().unwrap();
+        let locker = std::thread::spawn(move || (control_lock(&copy, F_OFD_SETLK, F_WRLCK, 0..0), copy));
         // The first attempt to release the lock fails during this call.
         let result = control_lock(&other_file, F_OFD_GETLK, F_WRLCK, 0..0);
+        wait_until("the lock request behind the release fails", || locker.is_finished());
         replicas.iter().for_each(|node| cluster.resume_node(*node).unwrap());
         wait_until("the lock is released", || {
             control_lock(&file, F_OFD_GETLK, F_WRLCK, 0..0).is_ok_and(|lock| lock.l_type == F_UNLCK as i16)
         });
-        assert_eq!(get_errno(result), libc::ENOLCK);
+        assert_eq!([result, locker.join().unwrap().0].map(get_errno), [libc::ENOLCK; 2]);
     });
 }
 
@@ -95,5 +98,28 @@ fn append_that_a_crash_has_aborted_is_whole_or_absent() {
             appender.join().unwrap();
             assert_eq!(get_size() % RECORD_SIZE as u64, 0);
         }
+    });
+}
+
+#[test]
+fn resent_truncate_after_a_failed_ring_write_erases_no_append() {
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+    run_with_cluster("defaults", |cluster| {
+        let (local, mut remote) =
+            (cluster.open_file(0, "log"), open_for_appending(&cluster.get_path(1, "log")));
+        let is_stopped = std::sync::Arc::new(AtomicBool::new(false));
+        let [first, second] = [is_stopped.clone(), is_stopped.clone()];
+        let writer = std::thread::spawn(move || {
+            while !first.load(SeqCst) {
+                write_bad_buffer_with_ring(&local, 1 << 30, true).unwrap_err();
+            }
+        });
+        let appender = std::thread::spawn(move || {
+            std::iter::from_fn(|| (!second.load(SeqCst)).then(|| remote.write_all(b"a").unwrap())).count()
+        });
+        (0..10).for_each(|_| inject_fault(cluster, REPLACE));
+        is_stopped.store(true, SeqCst);
+        writer.join().unwrap();
+        assert_eq!(vec![b'a'; appender.join().unwrap()], fs::read(cluster.get_path(1, "log")).unwrap());
     });
 }

@@ -206,3 +206,19 @@ fn linked_append_overwrites_no_record_of_another_mount_while_its_thread_sleeps()
     appender.join().unwrap();
     assert_eq!(read_content(&file).len(), 101 + append_count);
 }
+
+#[test]
+fn read_at_the_end_of_the_file_affects_no_later_read() {
+    let directory = SharedDirectory::create();
+    let (mut file, mut ring) = (open_direct(&directory.get_path(0, "file")), IoUring::new(8).unwrap());
+    run_in_ring(&mut ring, build_write(&file, POSITION, b"data").build()).unwrap();
+    assert_eq!(file.stream_position().unwrap(), 4);
+    let mut read_at = |offset| {
+        let mut buffer = [0; 4];
+        let read = opcode::Read::new(types::Fd(file.as_raw_fd()), buffer.as_mut_ptr(), 4).offset(offset);
+        run_in_ring(&mut ring, read.build()).unwrap()
+    };
+    assert_eq!(read_at(POSITION), 0);
+    assert_eq!(read_with_sendfile(&file, 0, 4), b"data");
+    assert_eq!(read_at(0), 4);
+}
