@@ -1,0 +1,87 @@
+"""A local cluster and general helpers. Reads BINARY and SCRATCH_DIRECTORY from sys.argv."""
+
+import atexit
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+
+KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
+BINARY_PATH, SCRATCH_DIRECTORY = os.path.abspath(sys.argv[1]), os.path.abspath(sys.argv[2])
+START_TIME = time.monotonic()
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+
+
+def log_message(*values):
+    print(f"[{time.monotonic() - START_TIME:6.1f}]", *values, flush=True)
+
+
+def call_with_timeout(function, timeout):
+    """Return ("ok", value), ("error", exception) or ("timeout", None), followed by the elapsed seconds."""
+    result = [("timeout", None)]
+
+    def run_function():
+        try:
+            result[0] = ("ok", function())
+        except Exception as error:  # noqa: BLE001
+            result[0] = ("error", error)
+
+    start_time = time.monotonic()
+    thread = threading.Thread(target=run_function, daemon=True)
+    thread.start()
+    thread.join(timeout)
+    return (*result[0], round(time.monotonic() - start_time, 2))
+
+
+def generate_bytes(seed, length):
+    return random.Random(str(seed)).randbytes(length)
+
+
+def write_file(path, content):
+    with open(path, "wb") as file:
+        file.write(content)
+
+
+def read_file(path):
+    with open(path, "rb") as file:
+        return file.read()
+
+
+class Cluster:
+    """A local cluster in a new subdirectory of SCRATCH_DIRECTORY, which is stopped at exit."""
+
+    def __init__(self, *flags):
+        os.makedirs(SCRATCH_DIRECTORY, exist_ok=True)
+        self.directory = tempfile.mkdtemp(prefix="cluster-", dir=SCRATCH_DIRECTORY)
+        atexit.register(self.stop_cluster)
+        self.run_command("cluster", "up", self.directory, *flags).check_returncode()
+        self.mounts = [f"{self.directory}/mnt/{index}" for index in range(4)]
+
+    def run_command(self, *arguments, timeout=60, is_quiet=False):
+        command = [BINARY_PATH, "--cluster", self.directory, *map(str, arguments)]
+        start_time = time.monotonic()
+        result = subprocess.run(
+            ["timeout", "-s", "KILL", str(timeout), *command], capture_output=True, text=True, errors="replace", check=False
+        )
+        if not is_quiet:
+            text = f"$ {' '.join(command[3:])[:200]} -> {result.returncode} in {time.monotonic() - start_time:.1f} s\n{(result.stdout + result.stderr)[:2500]}"
+            log_message(text.replace(self.directory, "DIR").rstrip())
+        return result
+
+    def get_status(self):
+        return json.loads(self.run_command("status", "--json", is_quiet=True).stdout)
+
+    def get_targets(self):
+        return [target for server in self.get_status()["servers"] for target in server["targets"]]
+
+    def get_process_ids(self):
+        nodes = json.loads(self.run_command("cluster", "list", "--json", is_quiet=True).stdout)
+        return {node["name"]: node["pid"] for node in nodes}
+
+    def stop_cluster(self):
+        self.run_command("cluster", "down", self.directory, "--delete-data", timeout=120, is_quiet=True)
