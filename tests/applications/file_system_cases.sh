@@ -81,7 +81,7 @@ run_fsx() {
     seed_count=$(select_value 3 40)
     operation_count=$(select_value 700 25000)
     for ((seed = 1; seed <= seed_count; seed++)); do
-        fsx -f "$suite/fsx.toml" -N "$operation_count" -S $seed -P "$work" \
+        "$work/bin/fsx" -f "$work/fsx.toml" -N "$operation_count" -S $seed -P "$work" \
             "${directories[seed % ${#directories[@]}]}/fsx-$seed" &
         pids+=($!)
     done
