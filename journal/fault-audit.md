@@ -265,7 +265,7 @@ these promises, or only in part:
 ## After page leases
 
 Six harness runs at 12a79c7 all had violations; eight at a995c8c had no wrong result. Of 25 simulator ranges of 4,000 seeds at a995c8c,
-20 finished and five reached their timeout. Eleven seeds failed. [guarantees.md](../docs/guarantees.md#known-violations) lists ten.
+20 finished and five reached their timeout. Eleven seeds failed. Ten showed [known issues](../README.md#known-issues).
 The other, 73077, is a false difference in `mirror verify`: a covered version was absent while its overwrite was uncommitted.
 
 ## Coded files on separate machines
