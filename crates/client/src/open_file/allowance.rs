@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefs_layout::BootTime;
+use stripefs_layout::{BootTime, SessionId};
 use stripefs_protocol::metadata::{
     ALLOWANCE_DURATION, FileError, QuotaDecision, QuotaRevision, RequestAllowance,
 };
@@ -25,6 +25,7 @@ const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Default)]
 struct Balance {
     revision: QuotaRevision,
+    session: Option<SessionId>,
     remaining_bytes: u64,
     /// Below this, one write asks for the next allowance while the others use the rest.
     renewal_threshold_bytes: u64,
@@ -42,6 +43,11 @@ pub(super) struct Allowance {
 }
 
 impl OpenFile {
+    /// The leader tracks a file only while it has a writer, so no allowance may outlast the layout lock for writing.
+    pub(crate) fn end_allowance(&self) {
+        self.allowance.balance.lock().remaining_bytes = 0;
+    }
+
     /// Precedes a write of `write_bytes` to `ranges`, which is empty for an append.
     pub(super) async fn charge_write(
         self: &Arc<Self>,
@@ -49,14 +55,19 @@ impl OpenFile {
         ranges: &[Range<u64>],
     ) -> Result<()> {
         let revision = self.context.sessions.get_quota_revision();
-        if !revision.has_limits || write_bytes == 0 {
+        // A client that has taken over a session knows no revision until its first renewal.
+        let may_have_limits = revision.has_limits || revision == QuotaRevision::default();
+        if !may_have_limits || write_bytes == 0 {
             return Ok(());
         }
-        let lease_end = self.get_lease_end();
+        let (session, lease_end) = self.get_session_lease().unzip();
         let renewal_guard = {
             let mut balance = self.allowance.balance.lock();
             balance.written_bytes = balance.written_bytes.saturating_add(write_bytes);
-            if balance.revision != revision || lease_end > balance.max_lease_end {
+            if balance.revision != revision
+                || balance.session != session
+                || lease_end > Some(balance.max_lease_end)
+            {
                 balance.remaining_bytes = 0;
             }
             let is_low = balance.remaining_bytes < balance.renewal_threshold_bytes + write_bytes;
@@ -77,22 +88,32 @@ impl OpenFile {
         Box::pin(self.wait_for_permission(write_bytes, ranges, renewal_guard.is_some())).await
     }
 
-    fn get_lease_end(&self) -> BootTime {
-        self.context.sessions.get_current().map(|session| session.get_lease_end()).unwrap_or_default()
+    fn get_session_lease(&self) -> Option<(SessionId, BootTime)> {
+        self.context.sessions.get_current().map(|session| (session.id, session.get_lease_end()))
     }
 
     async fn wait_for_permission(
         self: &Arc<Self>,
-        write_bytes: u64,
+        mut write_bytes: u64,
         ranges: &[Range<u64>],
         is_renewal: bool,
     ) -> Result<()> {
+        if !ranges.is_empty() {
+            if let QuotaDecision::Granted { .. } =
+                self.request_allowance(write_bytes, true, is_renewal).await?
+            {
+                return Ok(());
+            }
+            write_bytes = self.count_hole_bytes(ranges).await?;
+            if write_bytes == 0 {
+                return Ok(());
+            }
+        }
         let runtime = &self.context.runtime;
         let deadline = runtime.get_boot_time() + DELETION_TIMEOUT;
         loop {
-            match self.request_allowance(write_bytes, is_renewal).await? {
+            match self.request_allowance(write_bytes, false, is_renewal).await? {
                 QuotaDecision::Granted { .. } => return Ok(()),
-                _ if self.is_overwrite(ranges).await? => return Ok(()),
                 QuotaDecision::AwaitingDeletion if runtime.get_boot_time() < deadline => {
                     runtime.sleep(DELETION_POLL_INTERVAL).await;
                 }
@@ -101,7 +122,12 @@ impl OpenFile {
         }
     }
 
-    async fn request_allowance(&self, write_bytes: u64, is_renewal: bool) -> Result<QuotaDecision> {
+    async fn request_allowance(
+        &self,
+        write_bytes: u64,
+        may_overwrite: bool,
+        is_renewal: bool,
+    ) -> Result<QuotaDecision> {
         let revision = self.context.sessions.get_quota_revision();
         let max_lease_end = self.context.runtime.get_boot_time()
             + shorten_by_rate_error(SESSION_TIMEOUT)
@@ -113,29 +139,25 @@ impl OpenFile {
                 .saturating_mul(ALLOWANCE_GROWTH_FACTOR)
                 .clamp(MIN_ALLOWANCE_BYTES, MAX_ALLOWANCE_BYTES)
         });
-        let build_call = |session| RequestAllowance { session, file: self.id, write_bytes, allowance_bytes };
+        let build_call = |session| RequestAllowance {
+            session,
+            file: self.id,
+            write_bytes,
+            may_overwrite,
+            allowance_bytes,
+        };
         let decision = self.context.call_in_session(build_call).await?;
         if is_renewal {
             let allowance_bytes =
                 if let QuotaDecision::Granted { allowance_bytes } = decision { allowance_bytes } else { 0 };
+            let (session, _) = self.get_session_lease().unzip();
             let mut balance = self.allowance.balance.lock();
+            balance.session = session;
             (balance.revision, balance.remaining_bytes) = (revision, allowance_bytes);
             balance.renewal_threshold_bytes = allowance_bytes / 3;
             balance.max_lease_end =
                 if allowance_bytes == u64::MAX { BootTime(u64::MAX) } else { max_lease_end };
         }
         Ok(decision)
-    }
-
-    async fn is_overwrite(self: &Arc<Self>, mut ranges: &[Range<u64>]) -> Result<bool> {
-        let Some(end) = ranges.last().map(|range| range.end) else { return Ok(false) };
-        while let Some(first) = ranges.first() {
-            let hole = self.seek_within(first.start..end, super::SeekTarget::Hole).await?.unwrap_or(0);
-            if hole < first.end {
-                return Ok(false);
-            }
-            ranges = &ranges[ranges.partition_point(|range| range.end <= hole)..];
-        }
-        Ok(true)
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use stripefs_layout::Component;
+use stripefs_layout::{Component, ObjectId, Piece, intersect_ranges};
 use stripefs_protocol::storage::{MapObject, MapResponse};
 use stripefs_rpc::Lane;
 
@@ -48,23 +48,20 @@ impl Stripe<'_> {
     }
 }
 
+/// Returns how many bytes of `range` lie in the ascending, disjoint `ranges`.
+fn count_overlap(ranges: &[Range<u64>], range: &Range<u64>) -> u64 {
+    let candidates = &ranges[ranges.partition_point(|candidate| candidate.end <= range.start)..];
+    let overlaps = candidates.iter().map(|candidate| intersect_ranges(candidate, range));
+    overlaps.take_while(|overlap| !overlap.is_empty()).map(|overlap| overlap.end - overlap.start).sum()
+}
+
 /// The layout's generation changed during a search.
 struct Outdated;
 
 impl OpenFile {
     pub(crate) async fn seek(self: &Arc<Self>, offset: u64, target: SeekTarget) -> Result<Option<u64>> {
-        self.seek_within(offset..u64::MAX, target).await
-    }
-
-    /// Treats the file as if it ended with `range`.
-    pub(super) async fn seek_within(
-        self: &Arc<Self>,
-        range: Range<u64>,
-        target: SeekTarget,
-    ) -> Result<Option<u64>> {
         loop {
             let (view, size) = self.query_layout_and_size().await?;
-            let (offset, size) = (range.start, size.min(range.end));
             if self.restore_if_released(&view, offset).await? {
                 continue;
             }
@@ -72,6 +69,58 @@ impl OpenFile {
                 return Ok(found.or((target == SeekTarget::Hole && offset < size).then_some(size)));
             }
         }
+    }
+
+    /// Returns how many bytes of the ascending, disjoint `ranges` lie in holes or past the end of the file.
+    pub(super) async fn count_hole_bytes(self: &Arc<Self>, ranges: &[Range<u64>]) -> Result<u64> {
+        let Some((first, last)) = ranges.first().zip(ranges.last()) else { return Ok(0) };
+        'attempts: loop {
+            let (view, size) = self.query_layout_and_size().await?;
+            if self.restore_if_released(&view, first.start).await? {
+                continue;
+            }
+            let mut hole_bytes = count_overlap(ranges, &(first.start..last.end));
+            let mut counts =
+                stream::iter(Vec::from_iter(view.layout.split_range(first.start..last.end.min(size))))
+                    .map(|piece| self.count_data_bytes(&view, piece, ranges))
+                    .buffer_unordered(MAX_CONCURRENT_PIECE_COUNT);
+            while let Some(result) = counts.next().await {
+                let Ok(data_bytes) = result? else { continue 'attempts };
+                hole_bytes = hole_bytes.saturating_sub(data_bytes);
+            }
+            return Ok(hole_bytes);
+        }
+    }
+
+    /// Returns how many stored bytes of `piece` lie in `ranges`.
+    async fn count_data_bytes(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        Piece { object, mut range }: Piece,
+        ranges: &[Range<u64>],
+    ) -> Result<Result<u64, Outdated>> {
+        let mut data_bytes = 0;
+        while let Some(object) = object.filter(|_| !range.is_empty()) {
+            let Some(page) = self.fetch_map_page(view, object, range.clone()).await? else {
+                return Ok(Err(Outdated));
+            };
+            let mapped_range = range.start..page.end.clamp(range.start, range.end);
+            for data_range in &page.data_ranges {
+                data_bytes += count_overlap(ranges, &intersect_ranges(data_range, &mapped_range));
+            }
+            range.start = mapped_range.end;
+        }
+        Ok(Ok(data_bytes))
+    }
+
+    async fn fetch_map_page(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        object: ObjectId,
+        range: Range<u64>,
+    ) -> Result<Option<MapResponse>> {
+        let build_call = |access| MapObject { access, range: range.clone(), erased_since: None };
+        self.query_object(view, object, Lane::Control, build_call, |_| true).await
     }
 
     async fn search_file(
@@ -110,9 +159,7 @@ impl OpenFile {
     ) -> Result<Result<Option<u64>, Outdated>> {
         let object = stripe.component.objects[stripe.index];
         while let Some(start) = stripe.find_owned_offset(range.clone()) {
-            let build_call = |access| MapObject { access, range: start..range.end, erased_since: None };
-            let Some(page) = self.query_object(view, object, Lane::Control, build_call, |_| true).await?
-            else {
+            let Some(page) = self.fetch_map_page(view, object, start..range.end).await? else {
                 return Ok(Err(Outdated));
             };
             if let Some(found) = stripe.search_page(&page, start..range.end, target) {
@@ -126,8 +173,6 @@ impl OpenFile {
 
 #[cfg(test)]
 mod tests {
-    use stripefs_layout::ObjectId;
-
     use super::*;
 
     #[test]

@@ -161,6 +161,9 @@ impl WriteBack<'_> {
                     .map(|group| (object, Runs::from_iter(group.iter().map(|piece| piece.range.clone())))),
             );
         }
+        // A merge also stores the holes between its runs.
+        let spans = Vec::from_iter(groups.iter().map(|(_, runs)| get_span(runs)));
+        self.file.charge_write(spans.iter().map(|span| span.end - span.start).sum(), &spans).await?;
         let results: Vec<_> = stream::iter(groups)
             .map(|(object, runs)| self.store_runs(object, runs))
             .buffered(MAX_CONCURRENT_PIECE_COUNT)
@@ -194,7 +197,6 @@ impl OpenFile {
         let (is_late, has_discarded_stores) = Default::default();
         let pages = DirtyPages { offset, data, origin, lock_epoch, is_late, has_discarded_stores };
         let (mut runs, mut conflict_count, mut part_count) = (merge_ranges(runs), 0, 1);
-        self.charge_write(runs.iter().map(|run| run.end - run.start).sum(), &runs).await?;
         while !runs.is_empty() {
             let (mut view, mut overflows) = (self.get_view(), Vec::new());
             if runs.len() > MAX_SEPARATE_RUN_COUNT || view.get_known_size() < get_span(&runs).end {

@@ -146,7 +146,14 @@ pub(crate) struct LayoutLockReference {
 
 impl LayoutLockReference {
     pub(crate) fn new(context: &Arc<Context>, file: FileId, mode: AccessMode) -> Self {
-        context.sessions.layout_locks.lock().add_reference(file, mode);
+        let mut table = context.sessions.layout_locks.lock();
+        let is_first_writer = mode == AccessMode::ReadWrite && table.get_mode(file) != mode;
+        let open_file = table.get_file(file);
+        if is_first_writer && let Some(open_file) = &open_file {
+            open_file.end_allowance();
+        }
+        table.add_reference(file, mode);
+        drop(table);
         Self { context: context.clone(), file, mode }
     }
 }

@@ -11,6 +11,23 @@ use super::QuotaRecord;
 /// limit is reached, and a client uses the last third of one while it asks for the next.
 /// So the overshoot is at most 1/32 of the limit.
 const LIMIT_TO_ALLOWANCE_RATIO: u64 = 43;
+/// A subject's files are sampled after writes of its limit divided by this.
+const LIMIT_TO_UNSAMPLED_RATIO: u64 = 32;
+
+/// Replaces the measurement of a file that has become unreachable, so that its overwrites do not stay charged. It
+/// is not used otherwise, because it can precede the write whose grant has prompted it.
+#[derive(Clone, Copy)]
+pub(crate) struct UsageSample {
+    pub start: SampleStart,
+    pub stored_bytes: u64,
+}
+
+/// The state of a file when its sample began.
+#[derive(Clone, Copy)]
+pub(crate) struct SampleStart {
+    pub unmeasured_bytes: u64,
+    measurement_number: u64,
+}
 
 #[derive(Default)]
 struct WrittenFile {
@@ -21,9 +38,15 @@ struct WrittenFile {
     unmeasured_bytes: u64,
     /// The number of the last successful measurement.
     measurement_number: u64,
+    /// Newer than that measurement.
+    sample: Option<UsageSample>,
 }
 
 impl WrittenFile {
+    fn get_unsampled_bytes(&self) -> u64 {
+        self.unmeasured_bytes.saturating_sub(self.sample.map_or(0, |sample| sample.start.unmeasured_bytes))
+    }
+
     fn sum_allowances(&self) -> u64 {
         self.allowances.values().map(|(bytes, _)| bytes).sum()
     }
@@ -36,6 +59,7 @@ struct SubjectTotals {
     allowance_count: u64,
     allowance_bytes: u64,
     unmeasured_bytes: u64,
+    unsampled_bytes: u64,
 }
 
 /// Has each file from its first write until it is sealed.
@@ -58,6 +82,7 @@ impl AllowanceTable {
             totals.allowance_count -= written.allowances.len() as u64;
             totals.allowance_bytes -= written.sum_allowances();
             totals.unmeasured_bytes -= written.unmeasured_bytes;
+            totals.unsampled_bytes -= written.get_unsampled_bytes();
             if totals.files.is_empty() {
                 self.subjects.remove(subject);
             }
@@ -75,6 +100,7 @@ impl AllowanceTable {
             totals.allowance_count += written.allowances.len() as u64;
             totals.allowance_bytes += written.sum_allowances();
             totals.unmeasured_bytes += written.unmeasured_bytes;
+            totals.unsampled_bytes += written.get_unsampled_bytes();
         }
         self.files.insert(file, written);
         result
@@ -150,6 +176,35 @@ impl AllowanceTable {
             .collect()
     }
 
+    pub fn needs_samples(&self, quota: &QuotaRecord) -> bool {
+        let limit_and_totals = quota.limit_bytes.zip(self.subjects.get(&quota.subject));
+        limit_and_totals
+            .is_some_and(|(limit, totals)| totals.unsampled_bytes > limit.get() / LIMIT_TO_UNSAMPLED_RATIO)
+    }
+
+    /// Returns `None` if `file` has no writes since its last sample or measurement.
+    pub fn begin_sample(&self, file: FileId) -> Option<SampleStart> {
+        let written = self.files.get(&file).filter(|written| written.get_unsampled_bytes() > 0)?;
+        Some(SampleStart {
+            unmeasured_bytes: written.unmeasured_bytes,
+            measurement_number: written.measurement_number,
+        })
+    }
+
+    pub fn record_sample(&mut self, file: FileId, sample: UsageSample) {
+        if self
+            .files
+            .get(&file)
+            .is_some_and(|written| written.measurement_number == sample.start.measurement_number)
+        {
+            self.update_file(file, |written| written.sample = Some(sample));
+        }
+    }
+
+    pub fn get_sample(&self, file: FileId) -> Option<UsageSample> {
+        self.files.get(&file)?.sample
+    }
+
     pub fn get_unmeasured_bytes(&self, file: FileId) -> u64 {
         self.files.get(&file).map_or(0, |written| written.unmeasured_bytes)
     }
@@ -166,7 +221,7 @@ impl AllowanceTable {
         if self.files.contains_key(&file) {
             self.update_file(file, |written| {
                 written.unmeasured_bytes = written.unmeasured_bytes.saturating_sub(unmeasured_bytes);
-                written.measurement_number = number;
+                (written.measurement_number, written.sample) = (number, None);
             });
         }
     }

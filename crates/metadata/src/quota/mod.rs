@@ -8,7 +8,7 @@ mod tests;
 mod tracking;
 mod trees;
 
-pub(crate) use allowances::AllowanceTable;
+pub(crate) use allowances::{AllowanceTable, UsageSample};
 pub(crate) use charge::{Charge, list_charged_orphans, list_subjects, record_measurements};
 pub(crate) use record::{QuotaRecord, build_report, has_limits, set_quota};
 pub(crate) use tracking::charge_changed_files;

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
+use futures::{StreamExt, stream};
 use stripefs_consensus::View;
 use stripefs_controller_state::get_file_summary;
 use stripefs_controller_state::record::tables::PENDING_FILES;
@@ -13,7 +14,7 @@ use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 use super::Leader;
 use super::leases::find_named_files;
 use crate::failure::Result;
-use crate::quota::{list_charged_orphans, list_subjects};
+use crate::quota::{UsageSample, list_charged_orphans, list_subjects};
 use crate::state::Change;
 use crate::state::tables::UNCOUNTED_DIRECTORIES;
 
@@ -43,9 +44,14 @@ impl Leader {
             let results =
                 join_all(batch.iter().map(|&(file, _)| self.controller.measure_stored_bytes(file))).await;
             is_complete &= !results.contains(&None);
-            let measured = Vec::from_iter(
-                batch.into_iter().zip(results).filter_map(|(start, bytes)| Some((start, bytes?))),
-            );
+            let get_sample = |file| {
+                let UsageSample { start, stored_bytes } = table.lock().get_sample(file)?;
+                Some(((file, start.unmeasured_bytes), stored_bytes))
+            };
+            let measured =
+                Vec::from_iter(batch.into_iter().zip(results).filter_map(|(start @ (file, _), bytes)| {
+                    bytes.map(|bytes| (start, bytes)).or_else(|| get_sample(file))
+                }));
             if !measured.is_empty() {
                 let change = Change::RecordStoredBytes(
                     measured.iter().map(|&((file, _), bytes)| (file, bytes)).collect(),
@@ -126,15 +132,33 @@ impl Leader {
                 }
             };
             let run_tasks = async {
-                join(count_files, review_files).await;
-                std::future::pending().await
+                join3(count_files, review_files, self.sample_written_files()).await;
             };
-            // Both tasks resume from the rows, so a new limit need not wait for an earlier count.
+            // The tasks resume from the rows and the table, so a new limit need not wait for an earlier count.
             tokio::select! {
                 biased;
                 () = self.quotas.limits_changed.notified() => {}
                 () = run_tasks => {}
             }
+        }
+    }
+
+    /// Runs until it is dropped.
+    async fn sample_written_files(&self) {
+        let table = &self.quotas.table;
+        let sample_file = |file| async move {
+            let start = table.lock().begin_sample(file);
+            if let Some(start) = start
+                && let Some(stored_bytes) = self.controller.measure_stored_bytes(file).await
+            {
+                table.lock().record_sample(file, UsageSample { start, stored_bytes });
+            }
+        };
+        loop {
+            self.quotas.samples_requested.notified().await;
+            let subjects = Vec::from_iter(std::mem::take(&mut *self.quotas.unsampled_subjects.lock()));
+            let files = table.lock().list_files(Some(&subjects));
+            stream::iter(files).for_each_concurrent(MEASUREMENT_BATCH_SIZE, sample_file).await;
         }
     }
 

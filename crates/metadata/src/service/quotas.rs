@@ -25,6 +25,8 @@ pub(super) struct Quotas {
     /// Orders the measurements, so that an older one never replaces a newer one.
     pub measurement_lock: tokio::sync::Mutex<()>,
     pub limits_changed: Notify,
+    pub unsampled_subjects: Mutex<BTreeSet<QuotaSubject>>,
+    pub samples_requested: Notify,
 }
 
 impl Quotas {
@@ -35,6 +37,8 @@ impl Quotas {
             survey_deadline: Mutex::new(has_limits.then_some(now + MAX_WAIT)),
             measurement_lock: Default::default(),
             limits_changed: Notify::new(),
+            unsampled_subjects: Mutex::default(),
+            samples_requested: Notify::new(),
         }
     }
 
@@ -137,6 +141,10 @@ impl Leader {
                 } else if let Some(allowance_bytes) =
                     table.grant_write(&request, &quotas, self.runtime.get_boot_time())
                 {
+                    for quota in quotas.iter().filter(|quota| table.needs_samples(quota)) {
+                        self.quotas.unsampled_subjects.lock().insert(quota.subject);
+                        self.quotas.samples_requested.notify_one();
+                    }
                     return Ok(QuotaDecision::Granted { allowance_bytes });
                 }
                 let mut files = table.list_files(Some(&subjects));
@@ -154,6 +162,9 @@ impl Leader {
                     self.read_applied_rows(move |view| get_inode(view, file)).await?.link_count > 0;
                 return Ok(if is_linked { QuotaDecision::AwaitingDeletion } else { QuotaDecision::Exceeded });
             } else if !is_exceeded && self.runtime.get_boot_time() >= deadline {
+                if request.may_overwrite {
+                    return Ok(QuotaDecision::AwaitingMeasurement);
+                }
                 let reason = format!("cannot measure the files that share a quota with file {file}");
                 return Err(MetadataError::Unavailable(reason).into());
             }

@@ -75,6 +75,8 @@ pub struct RequestAllowance {
     pub session: SessionId,
     pub file: FileId,
     pub write_bytes: u64,
+    /// `write_bytes` may include overwritten bytes. Unless it is granted, the client asks again without them.
+    pub may_overwrite: bool,
     /// Ends the session's allowance for later writes to the file, and asks for a new one of up to this size.
     pub allowance_bytes: Option<u64>,
 }
@@ -88,4 +90,6 @@ pub enum QuotaDecision {
     Exceeded,
     /// The write fits once some unlinked files are closed. The leader learns of a close with a delay.
     AwaitingDeletion,
+    /// Whether the write fits depends on a file that is unreachable. Without `may_overwrite`, that is an error.
+    AwaitingMeasurement,
 }

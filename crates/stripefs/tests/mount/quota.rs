@@ -11,7 +11,7 @@ use stripefs_local::NodeKind;
 
 use crate::fixture::{CommandRunner, assert_contains};
 use crate::support::*;
-use crate::system_calls::get_errno;
+use crate::system_calls::{Mapping, get_errno};
 use crate::threads::run_as_user;
 
 const USER: u32 = 5001;
@@ -145,4 +145,96 @@ fn charges_follow_renames_and_owners() {
     ] {
         assert_contains(&cluster.run_failing_command(&format!("quota set {arguments}")), expected);
     }
+}
+
+/// Returns a cluster with one mount, whose directory `tree` has a limit of 16 MiB.
+fn start_limited_cluster() -> TestCluster {
+    let cluster = start_cluster(1);
+    fs::create_dir(cluster.get_path(0, "tree")).unwrap();
+    cluster.run_command("quota set --bytes 16M mnt/0/tree");
+    cluster
+}
+
+#[test]
+fn an_unavailable_file_does_not_block_writes_under_its_quota() {
+    let cluster = start_limited_cluster();
+    cluster.run_command("setstripe -c 1 mnt/0/tree/healthy");
+    let healthy_file = cluster.open_file(0, "tree/healthy");
+    healthy_file.write_all_at(b"x", 0).unwrap();
+    let old_server_count = cluster.list_nodes(NodeKind::Storage).unwrap().len();
+    cluster.run_command("server add --count 2 --pool flash");
+    cluster.run_command("setstripe -p flash mnt/0/tree/unavailable");
+    let overwritten_file = cluster.open_file(0, "tree/unavailable");
+    (0..20).for_each(|_| overwritten_file.write_all_at(&vec![1; MIB / 2], 0).unwrap());
+    cluster.kill_nodes(&cluster.list_nodes(NodeKind::Storage).unwrap()[old_server_count..]).unwrap();
+    let writer = std::thread::spawn(move || healthy_file.write_all_at(&vec![1; 7 * MIB], 0));
+    wait_until("the write to the healthy file returns", || writer.is_finished());
+    writer.join().unwrap().unwrap();
+}
+
+#[test]
+fn a_write_near_the_limit_is_charged_only_for_its_new_bytes() {
+    let cluster = start_limited_cluster();
+    let file = cluster.open_file(0, "tree/file");
+    let size = 16 * MIB - 1000;
+    file.write_all_at(&vec![1; size], 0).unwrap();
+    let (offset, flags) = ((size - MIB / 4) as u64, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE);
+    rustix::fs::fallocate(&file, flags, offset + 5, 10).unwrap();
+    assert_eq!(get_errno(file.write_all_at(&vec![2; MIB / 4 + 1001], offset)), EDQUOT);
+    file.write_all_at(&vec![2; MIB / 4 + 1000], offset).unwrap();
+    assert_eq!(get_usage(&cluster, "mnt/0/tree"), [16 * MIB, 1]);
+}
+
+#[test]
+fn a_write_back_is_charged_for_the_holes_that_it_fills() {
+    let cluster = start_limited_cluster();
+    let file = cluster.open_file(0, "tree/file");
+    file.set_len(64 * MIB as u64).unwrap();
+    let mapping = Mapping::new(&file, 64 * MIB);
+    let result = (0..64).try_for_each(|index| {
+        (index * MIB..(index + 1) * MIB).step_by(1024).for_each(|offset| mapping.store_byte(offset, 1));
+        file.sync_all()
+    });
+    assert_eq!(get_errno(result), EDQUOT);
+    let [used_bytes, _] = get_usage(&cluster, "mnt/0/tree");
+    assert!((15 * MIB..=18 * MIB + MIB / 2).contains(&used_bytes), "used_bytes={used_bytes}");
+}
+
+#[test]
+fn a_reopened_file_follows_the_quota_that_it_entered_while_sealed() {
+    let cluster = start_limited_cluster();
+    let writer = cluster.open_file(0, "file");
+    let _reader = File::open(cluster.get_path(0, "file")).unwrap();
+    writer.write_all_at(b"x", 0).unwrap();
+    drop(writer);
+    // `archive` seals the file. The leader then stops tracking it within a second, and no command shows when.
+    cluster.run_command("archive mnt/0/file");
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    fs::rename(cluster.get_path(0, "file"), cluster.get_path(0, "tree/file")).unwrap();
+    let result = cluster.open_file(0, "tree/file").write_all_at(&vec![1; 40 * MIB], 0);
+    assert_eq!(get_errno(result), EDQUOT);
+}
+
+#[test]
+fn a_full_quota_refuses_the_first_write_of_a_new_worker() {
+    let cluster = start_limited_cluster();
+    let mut file = &cluster.open_file(0, "tree/file");
+    fill_quota(file, MIB / 2);
+    for _ in 0..20 {
+        cluster.run_command("cluster reload mount-0");
+        assert_eq!(get_errno(file.write_all(&vec![1; MIB / 2])), EDQUOT);
+    }
+}
+
+#[test]
+fn a_rename_is_not_charged_for_the_closed_file_that_it_replaces() {
+    let cluster = start_limited_cluster();
+    let [source, destination] = ["new", "tree/file"].map(|name| cluster.get_path(0, name));
+    fs::write(&destination, vec![1; 10 * MIB]).unwrap();
+    fs::write(&source, vec![2; 11 * MIB]).unwrap();
+    let reader = File::open(&destination).unwrap();
+    assert_eq!(get_errno(fs::rename(&source, &destination)), EDQUOT);
+    drop(reader);
+    wait_until("the rename succeeds after the last close", || fs::rename(&source, &destination).is_ok());
+    wait_until("only the new file is charged", || get_usage(&cluster, "mnt/0/tree") == [11 * MIB, 1]);
 }
