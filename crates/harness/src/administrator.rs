@@ -1,6 +1,5 @@
 //! Blocking administrator requests, and the checks of a cluster's health.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::LazyLock;
@@ -14,6 +13,7 @@ use stripefs_node::configuration::Configuration;
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{ClusterStatus, DiskHealth, GetStatus, MetadataError, ServerState};
 
+use crate::user::remove_tree_as_owner;
 use crate::workload::ROOT_DIRECTORY_NAME;
 
 /// Longer than the expiry of a killed mount's session, which delays the deletion of replicas.
@@ -164,7 +164,7 @@ impl Administrator {
         println!("all {object_count} objects have all their copies");
         println!("fsck {}", self.check_consistency()?);
         let directory = mount_point.join(ROOT_DIRECTORY_NAME);
-        fs::remove_dir_all(&directory).with_context(|| format!("cannot remove {directory:?}"))?;
+        remove_tree_as_owner(&directory).with_context(|| format!("cannot remove {directory:?}"))?;
         let release_and_find_leak = |status: &ClusterStatus| {
             // The open files of a killed mount would otherwise stay for a day.
             _ = self.block_on(self.requests.evict_retained_sessions());

@@ -73,7 +73,7 @@ fn check_processes(cluster: &LocalCluster) -> Result<()> {
 impl RunArguments {
     /// The workload is another process, so that the nodes that this one forks inherit no file of a mount.
     fn start_workload(&self, cluster: &LocalCluster, history_path: &Path) -> Result<Child> {
-        let LoadOptions { seconds, seed, rate, saturating_threads, soft_mounts, parity_count, skip } =
+        let LoadOptions { seconds, seed, rate, saturating_threads, soft_mounts, parity_count, user, skip } =
             &self.load;
         let mut command = Command::new(std::env::current_exe()?);
         command.args([
@@ -85,6 +85,7 @@ impl RunArguments {
             format!("--soft-mounts={soft_mounts}"),
             format!("--parity-count={parity_count}"),
         ]);
+        command.args(user.map(|user| format!("--user={user}")));
         command.args(skip.iter().map(|name| format!("--skip={name}")));
         command.arg("--cluster").arg(cluster.get_directory()).arg("--history").arg(history_path);
         command.args((0..self.mounts + soft_mounts).map(|index| cluster.get_mount_point(index)));
@@ -136,6 +137,8 @@ impl RunArguments {
                     configuration.mount.options.push("soft".into());
                 } else if kind == NodeKind::Storage && node.index % 2 == 1 {
                     configuration.server.write_cache_bytes = Some(SMALL_WRITE_CACHE_BYTES);
+                } else if kind == NodeKind::Metadata {
+                    configuration.metadata.squash_root = Some(self.load.user.is_some());
                 }
                 configuration.save(&directory)?;
                 if self.disk_images && kind != NodeKind::Mount {

@@ -9,6 +9,7 @@ mod history;
 mod injector;
 mod local_run;
 mod read_errors;
+mod user;
 mod workload;
 
 use std::path::PathBuf;

@@ -4,7 +4,7 @@ use std::process::Command;
 use std::sync::Mutex;
 
 /// Returns the report of a run that has no violation.
-fn run_harness(faults: &str) -> String {
+fn run_harness(faults: &str, options: &[&str]) -> String {
     // Two clusters at once would overload a machine with two cores.
     static LOCK: Mutex<()> = Mutex::new(());
     let _guard = LOCK.lock();
@@ -12,6 +12,7 @@ fn run_harness(faults: &str) -> String {
     let output = Command::new(env!("CARGO_BIN_EXE_stripefs-harness"))
         .args(["run", "--seconds=20", "--rate=10", "--servers=4", "--metadata-replicas=3", "--mounts=2"])
         .args(["--faults", faults])
+        .args(options)
         .arg(directory.path().join("cluster"))
         .output()
         .unwrap();
@@ -22,7 +23,7 @@ fn run_harness(faults: &str) -> String {
 
 #[test]
 fn guarantees_hold_under_random_faults() {
-    let report = run_harness("kill-storage,pause-storage,kill-leader");
+    let report = run_harness("kill-storage,pause-storage,kill-leader", &[]);
     for expected in [
         "checkpoints: ",
         "large checkpoints with ",
@@ -41,6 +42,16 @@ fn guarantees_hold_under_random_faults() {
 
 #[test]
 fn guarantees_hold_while_a_mount_loses_its_worker() {
-    let report = run_harness("kill-worker");
+    let report = run_harness("kill-worker", &[]);
     assert!(report.lines().any(|line| line.starts_with("kill-worker ")), "{report}");
+}
+
+#[test]
+fn guarantees_hold_for_an_ordinary_user_under_root_squash() {
+    let uid = rustix::process::geteuid();
+    let option = format!("--user={}", if uid.is_root() { 5001 } else { uid.as_raw() });
+    let report = run_harness("kill-storage,kill-worker", &[&option]);
+    for expected in ["checkpoints: ", "kill-worker ", "violations: 0", "no replica remains"] {
+        assert!(report.contains(expected), "expected {expected:?} in:\n{report}");
+    }
 }

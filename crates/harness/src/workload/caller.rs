@@ -35,7 +35,8 @@ pub struct Caller {
 impl Caller {
     /// No file of a mount may be open, because the child would close it. The child exits at the end of its input.
     pub fn start_process() -> Result<Self> {
-        let mut command = Command::new(std::env::current_exe()?);
+        // `--user` may lack access to the directory of the executable.
+        let mut command = Command::new("/proc/self/exe");
         let child = command.arg("caller").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let (requests, responses) =
             child.stdin.zip(child.stdout).context("the caller process has no pipes")?;

@@ -34,6 +34,7 @@ use self::worker::Worker;
 use crate::administrator::Administrator;
 use crate::cell::FileNumber;
 use crate::history::{Event, Recorder};
+use crate::user::switch_process_user;
 
 /// Under a mount point. It holds the files of all workloads.
 pub const ROOT_DIRECTORY_NAME: &str = "harness";
@@ -101,6 +102,9 @@ pub struct LoadOptions {
     /// How many lost disks every file must survive
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
     pub parity_count: u8,
+    /// Make the calls with this user and group ID; needs root, and makes `run` squash root
+    #[arg(long, value_name = "ID")]
+    pub user: Option<u32>,
     /// Scenarios to leave out
     #[arg(long, value_delimiter = ',', value_parser = Vec::from_iter(SCENARIOS.iter().map(|(name, _)| *name)))]
     pub skip: Vec<String>,
@@ -187,12 +191,16 @@ impl Workload {
 
 impl WorkloadArguments {
     pub fn run_command(self) -> Result<()> {
+        let administrator = self.cluster.as_deref().map(Administrator::connect).transpose()?;
+        let recorder = Recorder::create(&self.history)?;
+        if let Some(user) = self.load.user {
+            switch_process_user(user).with_context(|| format!("cannot switch to --user={user}"))?;
+        }
         for mount_point in &self.mount_points {
             stripefs_fuse::control::get_file_identity(mount_point)?;
         }
         let directory = Path::new(ROOT_DIRECTORY_NAME).join(self.index.to_string());
         let path = self.mount_points[0].join(&directory);
-        let administrator = self.cluster.as_deref().map(Administrator::connect).transpose()?;
         let protection = Protection::fetch(administrator.as_ref(), self.load.parity_count)?;
         let root = self.mount_points[0].join(ROOT_DIRECTORY_NAME);
         fs::create_dir_all(&root)?;
@@ -212,7 +220,7 @@ impl WorkloadArguments {
             index: self.index,
             mounts,
             directory,
-            recorder: Recorder::create(&self.history)?,
+            recorder,
             deadline: Instant::now() + Duration::from_secs(self.load.seconds),
             thread_rate: (self.load.rate > 0).then(|| f64::from(self.load.rate) * 1e6 / IO_THREAD_COUNT),
             saturating_thread_count: self.load.saturating_threads,
