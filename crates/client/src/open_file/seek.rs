@@ -60,8 +60,18 @@ struct Outdated;
 
 impl OpenFile {
     pub(crate) async fn seek(self: &Arc<Self>, offset: u64, target: SeekTarget) -> Result<Option<u64>> {
+        self.seek_within(offset..u64::MAX, target).await
+    }
+
+    /// Treats the file as if it ended with `range`.
+    pub(super) async fn seek_within(
+        self: &Arc<Self>,
+        range: Range<u64>,
+        target: SeekTarget,
+    ) -> Result<Option<u64>> {
         loop {
             let (view, size) = self.query_layout_and_size().await?;
+            let (offset, size) = (range.start, size.min(range.end));
             if self.restore_if_released(&view, offset).await? {
                 continue;
             }

@@ -37,10 +37,7 @@ impl Charge {
         measured_bytes: Option<u64>,
     ) -> Result<Self> {
         let trees = match inode.first_link {
-            Some((parent, _)) => CHARGES.get_row(view, &parent)?.map(|mut charge| {
-                charge.trees.extend(charge.is_tree_root.then_some(parent));
-                charge.trees
-            }),
+            Some((parent, _)) => list_entry_trees(view, parent)?,
             None => previous.map(|charge| charge.trees.clone()),
         };
         let summary = if inode.is_regular() { get_file_summary(view, inode.file)? } else { None };
@@ -69,6 +66,14 @@ impl Charge {
         let unlinked_bytes = if self.is_unlinked { self.bytes } else { 0 };
         Usage { bytes: self.bytes, unlinked_bytes, file_count: (!self.is_unlinked).into() }
     }
+}
+
+/// Returns the trees to which the entries of `directory` are charged, or `None` if it is deleted or not counted yet.
+pub(crate) fn list_entry_trees(view: &dyn View, directory: FileId) -> Result<Option<Vec<FileId>>> {
+    Ok(CHARGES.get_row(view, &directory)?.map(|mut charge| {
+        charge.trees.extend(charge.is_tree_root.then_some(directory));
+        charge.trees
+    }))
 }
 
 /// Returns no subjects if `file` is deleted or not counted yet.
@@ -154,8 +159,16 @@ pub(super) fn update_charges(
     transaction: &mut dyn Transaction,
     files: impl IntoIterator<Item = FileId>,
 ) -> Result<bool> {
+    update_measured_charges(transaction, files.into_iter().map(|file| (file, None)))
+}
+
+/// Like [`update_charges`], with the stored bytes of the files that were measured.
+pub(super) fn update_measured_charges(
+    transaction: &mut dyn Transaction,
+    files: impl IntoIterator<Item = (FileId, Option<u64>)>,
+) -> Result<bool> {
     let mut changes = UsageChanges::default();
-    files.into_iter().try_for_each(|file| changes.update_charge(transaction, file, None))?;
+    files.into_iter().try_for_each(|(file, bytes)| changes.update_charge(transaction, file, bytes))?;
     changes.save_usage(transaction)
 }
 
@@ -164,9 +177,6 @@ pub(crate) fn record_measurements(
     transaction: &mut dyn Transaction,
     measurements: Vec<(FileId, u64)>,
 ) -> Result<()> {
-    let mut changes = UsageChanges::default();
-    measurements
-        .into_iter()
-        .try_for_each(|(file, bytes)| changes.update_charge(transaction, file, Some(bytes)))?;
-    changes.save_usage(transaction).map(drop)
+    update_measured_charges(transaction, measurements.into_iter().map(|(file, bytes)| (file, Some(bytes))))
+        .map(drop)
 }

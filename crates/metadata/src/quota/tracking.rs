@@ -8,8 +8,8 @@ use stripefs_consensus::{StoreError, Transaction, View};
 use stripefs_controller_state::record::tables::FILES;
 use stripefs_layout::FileId;
 
-use super::charge::update_charges;
-use crate::state::tables::{INODES, QUOTA_COUNT};
+use super::charge::update_measured_charges;
+use crate::state::tables::{INODES, ORPHANS, QUOTA_COUNT};
 
 struct TrackedTransaction<'a> {
     inner: &'a mut dyn Transaction,
@@ -49,9 +49,11 @@ impl Transaction for TrackedTransaction<'_> {
     }
 }
 
-/// Returns the result of `apply`, and whether it has raised a usage above its limit.
+/// Returns the result of `apply`, and whether it has raised a usage above its limit. `closed_file` is charged
+/// no bytes if it ends up unlinked.
 pub(crate) fn charge_changed_files<T, E: From<StoreError>>(
     transaction: &mut dyn Transaction,
+    closed_file: Option<FileId>,
     apply: impl FnOnce(&mut dyn Transaction) -> Result<T, E>,
 ) -> Result<(T, bool), E> {
     if QUOTA_COUNT.get_row(transaction, &())?.is_none() {
@@ -59,5 +61,11 @@ pub(crate) fn charge_changed_files<T, E: From<StoreError>>(
     }
     let mut tracked = TrackedTransaction { inner: transaction, changed_files: BTreeSet::new() };
     let response = apply(&mut tracked)?;
-    Ok((response, update_charges(tracked.inner, tracked.changed_files)?))
+    let discharged_file = match closed_file {
+        Some(file) => ORPHANS.get_row(&tracked, &file)?.map(|()| file),
+        None => None,
+    };
+    let files =
+        tracked.changed_files.into_iter().map(|file| (file, (Some(file) == discharged_file).then_some(0)));
+    Ok((response, update_measured_charges(tracked.inner, files)?))
 }

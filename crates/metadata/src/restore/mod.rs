@@ -207,7 +207,7 @@ impl Restore {
             Ok((restorer, term.unwrap_or_default()))
         })?;
         while let (Some(files), _) = state.update_rows(|transaction| {
-            charge_changed_files(transaction, |transaction| restorer.restore_next_files(transaction))
+            charge_changed_files(transaction, None, |transaction| restorer.restore_next_files(transaction))
         })? {
             files.into_iter().for_each(&mut report_file);
         }

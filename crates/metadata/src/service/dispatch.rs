@@ -332,8 +332,7 @@ impl Leader {
     }
 
     pub async fn rename_entry(&self, request: Rename) -> Result<()> {
-        self.measure_renamed_files(&request).await?;
-        self.remove_name(Change::Rename(request)).await
+        self.remove_name(self.prepare_rename(request).await?).await
     }
 
     pub async fn set_attributes(&self, request: SetAttributes) -> Result<Attributes> {

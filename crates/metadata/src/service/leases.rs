@@ -61,7 +61,8 @@ impl Conflicts {
                 (None, vec![(*parent, name.clone())])
             }
             Change::Link(Link { file, parent, name, .. }) => (Some(*file), vec![(*parent, name.clone())]),
-            Change::Rename(Rename { old_parent, old_name, new_parent, new_name, .. }) => {
+            Change::Rename(request) | Change::RenameOverClosedFile(request, _) => {
+                let Rename { old_parent, old_name, new_parent, new_name, .. } = request;
                 (None, vec![(*old_parent, old_name.clone()), (*new_parent, new_name.clone())])
             }
             Change::SetAttributes(SetAttributes { file, .. })
@@ -96,7 +97,10 @@ impl Conflicts {
         Some(Self {
             files,
             names,
-            removes_names: matches!(change, Change::Unlink(_) | Change::Rename(_)),
+            removes_names: matches!(
+                change,
+                Change::Unlink(_) | Change::Rename(_) | Change::RenameOverClosedFile(..)
+            ),
             request: change.get_request_id(),
         })
     }
@@ -243,8 +247,8 @@ impl Leader {
         self.leases.table.lock().begin_change(&files);
         self.wait_for_recalls(&files, request.map(Exemption::Request)).await;
         let remembered_file = match &change {
-            Change::Rename(Rename { new_parent, new_name, .. }) => {
-                self.remember_replaced_file(*new_parent, new_name)
+            Change::Rename(request) | Change::RenameOverClosedFile(request, _) => {
+                self.remember_replaced_file(request.new_parent, &request.new_name)
             }
             _ => None,
         };

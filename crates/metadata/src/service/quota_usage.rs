@@ -14,7 +14,7 @@ use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 use super::Leader;
 use super::leases::find_named_files;
 use crate::failure::Result;
-use crate::quota::{UsageSample, list_charged_orphans, list_subjects};
+use crate::quota::{QuotaRecord, UsageSample, list_charged_orphans, list_entry_trees, list_subjects};
 use crate::state::Change;
 use crate::state::tables::UNCOUNTED_DIRECTORIES;
 
@@ -71,10 +71,7 @@ impl Leader {
     pub async fn discharge_closed_orphans(&self, subjects: Vec<QuotaSubject>) -> Result<bool> {
         let mut files =
             self.read_applied_state(move |view| Ok(list_charged_orphans(view, &subjects)?)).await?;
-        self.with_sessions(|table| {
-            let are_locks_known = !table.may_have_unknown_writers();
-            files.retain(|&file| are_locks_known && !table.locks.is_locked(file));
-        });
+        files.retain(|&file| self.is_closed(file));
         for batch in files.chunks(MEASUREMENT_BATCH_SIZE) {
             batch.iter().for_each(|&file| self.quotas.table.lock().remove_file(file));
             self.commit_change::<()>(Change::RecordStoredBytes(
@@ -85,21 +82,54 @@ impl Leader {
         Ok(!files.is_empty())
     }
 
-    /// Precedes `request`, so that the limits of the destination apply to recent writes too.
-    pub async fn measure_renamed_files(&self, request: &Rename) -> Result<()> {
-        if request.old_parent != request.new_parent && self.quotas.get_revision().has_limits {
-            let names = [
-                (request.old_parent, request.old_name.clone()),
-                (request.new_parent, request.new_name.clone()),
-            ];
-            let mut files = self.read_applied_rows(move |view| find_named_files(view, &names)).await?;
-            files.retain(|&file| self.quotas.table.lock().get_subjects(file).is_some());
-            self.measure_files(files).await?;
+    fn is_closed(&self, file: FileId) -> bool {
+        self.with_sessions(|table| !table.may_have_unknown_writers() && !table.locks.is_locked(file))
+    }
+
+    /// Precedes a command that moves a file to `subjects`, so that their limits do not count closed orphans.
+    async fn prepare_transfer(&self, subjects: Vec<QuotaSubject>) -> Result<()> {
+        let load_records = move |view: &dyn View| {
+            subjects.into_iter().map(|subject| Ok(QuotaRecord::load_record(view, subject)?)).collect()
+        };
+        let mut quotas: Vec<QuotaRecord> = self.read_applied_rows(load_records).await?;
+        quotas.retain(|quota| quota.limit_bytes.is_some() && quota.usage.unlinked_bytes > 0);
+        if !quotas.is_empty() {
+            self.discharge_closed_orphans(quotas.iter().map(|quota| quota.subject).collect()).await?;
         }
         Ok(())
     }
 
-    /// Like [`Self::measure_renamed_files`], for a new owner or group.
+    /// Returns the command for `request`, once the limits of the destination apply to recent writes and closes too.
+    pub async fn prepare_rename(&self, request: Rename) -> Result<Change> {
+        let Rename { old_parent, new_parent, .. } = request;
+        if old_parent == new_parent || !self.quotas.get_revision().has_limits {
+            return Ok(Change::Rename(request));
+        }
+        let names = [(old_parent, request.old_name.clone()), (new_parent, request.new_name.clone())];
+        let read = move |view: &dyn View| {
+            let mut new_trees = list_entry_trees(view, new_parent)?.unwrap_or_default();
+            let old_trees = list_entry_trees(view, old_parent)?.unwrap_or_default();
+            new_trees.retain(|tree| !old_trees.contains(tree));
+            Ok((
+                find_named_files(view, &names[..1])?.pop(),
+                find_named_files(view, &names[1..])?.pop(),
+                new_trees,
+            ))
+        };
+        let (source, destination, new_trees) = self.read_applied_rows(read).await?;
+        let is_tracked = |&file: &FileId| self.quotas.table.lock().get_subjects(file).is_some();
+        self.measure_files(Vec::from_iter(source.into_iter().chain(destination).filter(is_tracked))).await?;
+        if new_trees.is_empty() {
+            return Ok(Change::Rename(request));
+        }
+        self.prepare_transfer(new_trees.into_iter().map(QuotaSubject::Tree).collect()).await?;
+        Ok(match destination.filter(|&file| self.is_closed(file)) {
+            Some(file) => Change::RenameOverClosedFile(request, file),
+            None => Change::Rename(request),
+        })
+    }
+
+    /// Like [`Self::prepare_rename`], for a new owner or group.
     pub async fn measure_transferred_file(
         &self,
         SetAttributes { file, changes, .. }: &SetAttributes,
@@ -108,6 +138,9 @@ impl Leader {
         let lacks_owner = |subjects: &[_]| owners.iter().flatten().any(|owner| !subjects.contains(owner));
         if self.quotas.table.lock().get_subjects(*file).is_some_and(lacks_owner) {
             self.measure_files([*file]).await?;
+        }
+        if owners != [None; 2] && self.quotas.get_revision().has_limits {
+            self.prepare_transfer(owners.into_iter().flatten().collect()).await?;
         }
         Ok(())
     }

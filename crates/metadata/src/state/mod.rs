@@ -91,6 +91,8 @@ pub(crate) enum Change {
     /// about to take that.
     EndLockWait(RequestId),
     RecordServerCredential(ServerId, String),
+    /// Like `Rename`. If that unlinks the file, which nobody has open, its bytes stop being charged at once.
+    RenameOverClosedFile(Rename, FileId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,7 +114,9 @@ impl Change {
     fn is_limited_by_quotas(&self) -> bool {
         match self {
             Self::Create(_) => true,
-            Self::Rename(request) => request.old_parent != request.new_parent,
+            Self::Rename(request) | Self::RenameOverClosedFile(request, _) => {
+                request.old_parent != request.new_parent
+            }
             Self::SetAttributes(request) => request.changes.uid.is_some() || request.changes.gid.is_some(),
             _ => false,
         }
@@ -124,6 +128,7 @@ impl Change {
             | Self::Link(Link { id, .. })
             | Self::Unlink(Unlink { id, .. })
             | Self::Rename(Rename { id, .. })
+            | Self::RenameOverClosedFile(Rename { id, .. }, _)
             | Self::SetAttributes(SetAttributes { id, .. })
             | Self::SetExtendedAttribute(SetExtendedAttribute { id, .. })
             | Self::SetAcl(SetExtendedAttribute { id, .. })
@@ -214,7 +219,9 @@ fn apply_change(
         Change::Create(request) => encode_response(namespace::create_file(transaction, &request, now)),
         Change::Link(request) => encode_response(namespace::link_file(transaction, &request, now)),
         Change::Unlink(request) => encode_response(namespace::unlink_file(transaction, &request, now)),
-        Change::Rename(request) => encode_response(namespace::rename_file(transaction, &request, now)),
+        Change::Rename(request) | Change::RenameOverClosedFile(request, _) => {
+            encode_response(namespace::rename_file(transaction, &request, now))
+        }
         Change::SetAttributes(request) => {
             if let Some(session) = request.lock_session {
                 sessions::get_session(transaction, session)?;
@@ -297,8 +304,9 @@ fn apply_once(transaction: &mut dyn Transaction, Command { term, time, change }:
     }
     let mut is_final = true;
     let is_limited = change.is_limited_by_quotas();
+    let closed_file = if let Change::RenameOverClosedFile(_, file) = change { Some(file) } else { None };
     let apply = |transaction: &mut dyn Transaction| apply_change(transaction, change, time, &mut is_final);
-    let reply = convert_to_reply(match quota::charge_changed_files(transaction, apply) {
+    let reply = convert_to_reply(match quota::charge_changed_files(transaction, closed_file, apply) {
         Ok((_, true)) if is_limited => Err(FileError::QuotaExceeded.into()),
         result => result.map(|(response, _)| response),
     })?;
@@ -330,7 +338,7 @@ impl StateMachine for MetadataStateMachine {
             let apply = |transaction: &mut dyn Transaction| {
                 stripefs_controller_state::apply_command(transaction, command)
             };
-            return Ok(quota::charge_changed_files(transaction, apply)?.0);
+            return Ok(quota::charge_changed_files(transaction, None, apply)?.0);
         }
         check_schema_version(tag)?;
         let result = apply_once(transaction, decode_value(body)?).and_then(|reply| Ok(reply?));
