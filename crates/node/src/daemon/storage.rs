@@ -1,6 +1,7 @@
 //! The storage server's process.
 
-use std::os::unix::fs::MetadataExt;
+mod target_probe;
+
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use stripefs_protocol::timing::MEMBERSHIP_POLL_INTERVAL;
 use stripefs_rpc::{Listener, MetadataClient, RevocationFilter, TlsTransport, follow_membership};
 use stripefs_storage::{StorageOptions, StorageServer};
 
+use self::target_probe::{PROBE_TIMEOUT, count_sharing_targets, list_hung_targets};
 use super::counter_record::{CounterRecord, delete_unused_records, list_final_counters};
 use super::learned_settings::{load_learned_settings, save_revoked_names};
 use super::{
@@ -34,12 +36,11 @@ const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The controller repairs the replicas of a target that is left out, and `status` reports it. Any other
 /// error is a mistake of the operator, which must not cost a repair.
 fn open_targets(directories: &[PathBuf], options: DiskOptions) -> Result<Vec<(PathBuf, Arc<DiskStore>)>> {
-    let find_device = |directory: &Path| Some(std::fs::metadata(directory).ok()?.dev());
     let results: Vec<_> = std::thread::scope(|scope| {
         let open = |directory| {
-            let target_count =
-                directories.iter().filter(|other| find_device(other) == find_device(directory)).count();
-            scope.spawn(move || DiskStore::open_with_share(directory, options, target_count as u64))
+            scope.spawn(move || {
+                DiskStore::open_with_share(directory, options, count_sharing_targets(directories, directory))
+            })
         };
         let threads: Vec<_> = directories.iter().map(PathBuf::as_path).map(open).collect();
         threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process")).collect()
@@ -68,7 +69,14 @@ fn open_targets(directories: &[PathBuf], options: DiskOptions) -> Result<Vec<(Pa
 fn partition_targets(configuration: &Configuration) -> Result<(Vec<PathBuf>, Vec<anyhow::Error>)> {
     let record = DiskRecord::load(configuration.get_directory())?;
     let (mut mounted, mut errors) = (Vec::new(), Vec::new());
+    let hung_targets = list_hung_targets(&configuration.server.targets, PROBE_TIMEOUT);
     for target in &configuration.server.targets {
+        if hung_targets.contains(target) && hung_targets.len() < configuration.server.targets.len() {
+            errors.push(anyhow::anyhow!(
+                "the disk of target {target:?} has not answered within {PROBE_TIMEOUT:?}"
+            ));
+            continue;
+        }
         if let Err(error) = record.check_mounted(target) {
             errors.push(anyhow::Error::new(error).context(format!("cannot open target {target:?}")));
             continue;
