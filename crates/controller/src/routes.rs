@@ -10,13 +10,24 @@ use stripefs_protocol::coding::{CodingGroup, ShardRoute};
 use stripefs_protocol::metadata::Route;
 use stripefs_protocol::object::ReplicaLocation;
 
+/// Returns whether only incomplete members remain, and have found that they cannot complete each other.
+pub fn is_history_lost(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
+    let mut remaining = object.replicas.iter().filter(|replica| !cluster.is_lost(replica.target));
+    !object.damaged_ranges.is_empty()
+        && remaining.all(|replica| {
+            !replica.is_complete
+                && cluster.is_reachable(replica.target)
+                && (replica.is_replacement || replica.is_destination() || object.is_member(replica.id))
+        })
+}
+
 pub fn build_route(cluster: &ClusterMap, object: &ObjectRecord) -> Route {
     Route {
         object: object.id,
         epoch: object.get_epoch(),
         primary: cluster.get_location(object.get_primary()),
         is_damaged: !object.damaged_ranges.is_empty(),
-        is_lost: is_object_lost(cluster, object),
+        is_lost: is_object_lost(cluster, object) || is_history_lost(cluster, object),
         is_full: false,
     }
 }

@@ -51,7 +51,8 @@ pub(crate) struct ReadState {
     generation: Generation,
     truncate_generation: Generation,
     backed_range: Range<u64>,
-    is_complete: bool,
+    /// The newest committed version that the replica lacks.
+    last_missing: Option<Sequence>,
 }
 
 impl ReadState {
@@ -63,7 +64,7 @@ impl ReadState {
             generation: attributes.generation,
             truncate_generation: attributes.truncates.last().map(|truncate| truncate.0).unwrap_or_default(),
             backed_range: attributes.backed_range.clone(),
-            is_complete: state.is_complete(),
+            last_missing: state.find_last_missing_version(),
         }
     }
 }
@@ -86,11 +87,15 @@ fn list_copied_parts<'a, D>(
 /// `range` is clipped, and the state is from the same snapshot as `runs`.
 pub(crate) fn assemble_read<D: Data + Clone>(
     range: Range<u64>,
-    ReadState { size, sequence, generation, truncate_generation, backed_range, is_complete }: ReadState,
+    ReadState { size, sequence, generation, truncate_generation, backed_range, last_missing }: ReadState,
     runs: &[Run<D>],
     copies: &[Extent],
     mut append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
 ) -> Result<ReadOutput, StoreError> {
+    let is_complete = last_missing.is_none_or(|missing| {
+        let newer = runs.iter().filter(|run| !run.is_fill && run.sequence > missing);
+        newer.map(|run| run.range.end - run.range.start).sum::<u64>() == range.end - range.start
+    });
     let backed_range = intersect_ranges(&range, &backed_range);
     let mapped_ranges =
         runs.iter().filter(|_| !backed_range.is_empty()).map(|run| run.range.clone()).collect();

@@ -61,7 +61,7 @@ pub struct ReadOutput {
     pub generation: Generation,
     /// The generation of the last truncate, or zero.
     pub truncate_generation: Generation,
-    /// If false, the replica lacks committed data, and `data` may have zeros in its stead.
+    /// If false, the replica may lack committed data of the range, and `data` may have older bytes in its stead.
     pub is_complete: bool,
     /// The ranges whose zeros in `data` stand for the bytes of the backing.
     pub unfilled_ranges: Vec<Range<u64>>,

@@ -338,6 +338,10 @@ pub struct Configure {
     /// The write set is too small to take writes, and the history may have a tail. For the rest of the epoch
     /// the primary commits nothing, and answers as if it had committed the tail.
     pub is_provisional: bool,
+    /// A provisional primary returns its history, and defers reads until a `Configure` without this flag arrives.
+    pub is_history_unsaved: bool,
+    /// What an earlier provisional epoch has served. It counts like a replica's history, but not as a fence.
+    pub saved_history: Option<Box<crate::peer::ReplicaSummary>>,
     /// The object is about to be freed, so the reply has its write table and its holes.
     pub is_frozen: bool,
     /// The cluster's last epoch, which the server keeps as evidence against older metadata.
@@ -357,6 +361,8 @@ pub struct ObjectStatus {
     pub complete_replicas: Vec<ReplicaId>,
     /// Of a frozen object that has committed its whole history, and whose subscriptions have expired.
     pub writes: Option<(WriteTable, crate::metadata::Holes)>,
+    /// See [`Configure::is_history_unsaved`].
+    pub unsaved_history: Option<Box<crate::peer::ReplicaSummary>>,
 }
 
 /// Why data is being copied, in descending order of priority.

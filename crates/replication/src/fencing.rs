@@ -40,6 +40,7 @@ pub(crate) struct Fencing {
     configuration: ObjectConfiguration,
     /// Every member of the new and the prior write sets once, the new write set first and in its order.
     participants: Vec<Participant>,
+    saved_history: Option<Box<ReplicaSummary>>,
     tick_count: u32,
 }
 
@@ -52,7 +53,11 @@ pub(crate) enum Selection {
 }
 
 impl Fencing {
-    pub fn start<T>(local: &mut LocalReplica<T>, configuration: ObjectConfiguration) -> Self {
+    pub fn start<T>(
+        local: &mut LocalReplica<T>,
+        configuration: ObjectConfiguration,
+        saved_history: Option<Box<ReplicaSummary>>,
+    ) -> Self {
         local.fence_epoch(configuration.epoch);
         let prior_members = configuration.prior_write_sets.iter().flat_map(|prior| &prior.members);
         let mut participants: Vec<Participant> = Vec::new();
@@ -63,7 +68,9 @@ impl Fencing {
         }
         // The lowest position makes the summary include this replica's own tail.
         let own_summary = local.create_summary(HistoryPosition::default());
-        let mut fencing = Self { configuration, participants, tick_count: 0 };
+        // Committing a damaged entry would destroy the older bytes of its range.
+        let saved_history = saved_history.filter(|history| !history.tail.iter().any(is_damaged));
+        let mut fencing = Self { configuration, participants, saved_history, tick_count: 0 };
         fencing.record_answer(local.options.location, Ok(own_summary));
         fencing.send_fences(local);
         fencing
@@ -183,7 +190,7 @@ impl Fencing {
     }
 
     fn list_summaries(&self) -> impl DoubleEndedIterator<Item = &ReplicaSummary> {
-        self.participants.iter().filter_map(Participant::get_summary)
+        self.participants.iter().filter_map(Participant::get_summary).chain(self.saved_history.as_deref())
     }
 
     /// Returns `entry`, or if it is damaged, an intact copy from any tail.

@@ -102,6 +102,7 @@ pub enum Reply {
         attributes: ObjectAttributes,
         complete_replicas: Vec<ReplicaId>,
         writes: Option<WriteTable>,
+        unsaved_history: Option<Box<stripefs_protocol::peer::ReplicaSummary>>,
     },
 }
 

@@ -28,6 +28,8 @@ pub(crate) struct Primary {
     /// The write set is too small to commit anything. Mutations wait, and reads include the tail, since any
     /// part of it may have been acknowledged in an earlier epoch.
     pub is_provisional: bool,
+    /// Reads wait too, because the loss of this write set would undo the tail that they see.
+    pub is_history_unsaved: bool,
     members: Vec<MemberProgress>,
     /// The attributes after the whole tail.
     head: ObjectAttributes,
@@ -62,6 +64,7 @@ impl Primary {
         Self {
             epoch: state.activated_epoch,
             is_provisional: false,
+            is_history_unsaved: false,
             members,
             head,
             read_barrier: state.get_last_sequence(),
@@ -125,7 +128,7 @@ impl Primary {
             request.kind == RequestKind::ReadReferences && local.has_defect(Defect::ListBeforeFence);
         let skips_completion =
             request.kind == RequestKind::ReadReferences && CodingDefect::ListWhileIncomplete.is_injected();
-        if request.generation > self.head.generation && !skips_fence {
+        if self.is_history_unsaved || request.generation > self.head.generation && !skips_fence {
             return requests.defer_request(request, Blocker::NotReady, tick_count);
         }
         match &request.kind {
@@ -496,9 +499,11 @@ impl Primary {
         {
             let (attributes, complete_replicas) = (attributes.clone(), complete_replicas.clone());
             let writes = reports_writes.then(|| local.state.committed.writes.clone());
+            let unsaved_history =
+                self.is_history_unsaved.then(|| Box::new(local.create_summary(Default::default())));
             local.send_reply(
                 token,
-                Ok(Reply::Configured { committed, attributes, complete_replicas, writes }),
+                Ok(Reply::Configured { committed, attributes, complete_replicas, writes, unsaved_history }),
             );
         }
     }

@@ -36,6 +36,8 @@ pub struct Replica<T> {
     superseded_epoch: Epoch,
     /// The last epoch that was configured as provisional.
     provisional_epoch: Option<Epoch>,
+    /// The last provisional epoch whose history the metadata service has saved.
+    saved_epoch: Option<Epoch>,
     /// The failure that was last reported, and the ticks for which it has lasted.
     failure: Option<(MemberFailure, u32)>,
 }
@@ -49,6 +51,7 @@ impl<T> Replica<T> {
             requests: Requests::new(),
             superseded_epoch: Epoch::default(),
             provisional_epoch: None,
+            saved_epoch: None,
             failure: None,
         }
     }
@@ -141,14 +144,23 @@ impl<T> Replica<T> {
         if self.get_role_epoch() != Some(epoch) {
             self.requests.defer_all();
             self.requests.refuse_configure_calls(&mut self.local, &StorageError::NotPrimary { epoch });
-            self.role = Role::Fencing(Fencing::start(&mut self.local, configure.configuration));
+            self.role = Role::Fencing(Fencing::start(
+                &mut self.local,
+                configure.configuration,
+                configure.saved_history,
+            ));
         } else if let Role::Fencing(fencing) = &mut self.role {
             fencing.update_trust(configure.configuration.prior_write_sets);
         }
         if configure.is_provisional {
             self.provisional_epoch = Some(epoch);
+            if !configure.is_history_unsaved {
+                self.saved_epoch = Some(epoch);
+            }
             if let Role::Primary(primary) = &mut self.role {
                 primary.is_provisional = true;
+                primary.is_history_unsaved = self.saved_epoch != Some(epoch);
+                primary.retry_deferred(&mut self.local, &mut self.requests);
             }
         }
         self.requests.reports_writes |= configure.is_frozen;
@@ -268,6 +280,7 @@ impl<T> Replica<T> {
     fn start_primary(&mut self, activations: impl Iterator<Item = Activation>) -> Primary {
         let mut primary = Primary::start(&mut self.local, activations);
         primary.is_provisional = self.provisional_epoch == Some(primary.epoch);
+        primary.is_history_unsaved = primary.is_provisional && self.saved_epoch != Some(primary.epoch);
         primary
     }
 

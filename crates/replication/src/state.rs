@@ -90,6 +90,18 @@ impl<D> ReplicaState<D> {
                 .all(|entry| self.covered.contains(entry.version.sequence))
     }
 
+    /// Returns the newest version that keeps the replica from being complete.
+    pub fn find_last_missing_version(&self) -> Option<Sequence> {
+        if self.is_complete() {
+            return None;
+        }
+        let placeholders =
+            self.tail.iter().filter(|entry| is_placeholder(entry)).map(|entry| entry.version.sequence);
+        let missing = VersionSet::from_prefix(self.committed.sequence).compute_difference(&self.covered);
+        let last_committed = missing.get_span().map(|span| Sequence(span.end.0 - 1));
+        placeholders.filter(|sequence| !self.covered.contains(*sequence)).max().or(last_committed)
+    }
+
     /// Converts between data in memory and its location on disk.
     pub fn map_data<T, E>(self, mut convert: impl FnMut(D) -> Result<T, E>) -> Result<ReplicaState<T>, E> {
         let tail =
@@ -140,6 +152,11 @@ impl<D: Data + Clone> ReplicaState<D> {
             if is_placeholder(&entry) {
                 self.covered.insert_range(first..entry.version.sequence);
                 first = entry.version.sequence.get_next();
+            }
+            // No byte of an earlier version remains, so a replica that lacks some needs no source for them.
+            if entry.get_extent().is_some_and(|extent| extent.data.is_none() && extent.range == (0..u64::MAX))
+            {
+                first = Sequence(1);
             }
             self.committed.apply_entry(&entry);
             entry.get_extent().into_iter().for_each(&mut *store_extent);

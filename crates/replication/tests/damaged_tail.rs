@@ -61,6 +61,8 @@ fn activate_epoch(tails: [&[Payload]; 2]) -> Vec<Option<Payload>> {
             backing: None,
             groups: Vec::new(),
             is_provisional: false,
+            is_history_unsaved: false,
+            saved_history: None,
             is_frozen: false,
             label: Default::default(),
             last_epoch: Epoch::default(),

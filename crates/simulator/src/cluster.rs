@@ -95,7 +95,7 @@ impl Cluster {
                 Arc::new(MetadataStateMachine),
                 &list_metadata_addresses(metadata_count),
             ),
-            observer: Arc::new(DiskObserver::new(max_lost_disk_count)),
+            observer: Arc::default(),
             tier,
             metadata_count,
             storage_count,

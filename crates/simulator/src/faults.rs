@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -108,7 +108,6 @@ const MULTIPLE_FAULT_WEIGHTS: [(Fault, u32); 9] = [
     (Fault::RolledBackMetadata, 4),
     (Fault::SlowLink, 5),
 ];
-const AMPLE_FREE_BYTES: u64 = 64 << 20;
 /// How long after a single fault the next may begin, once the cluster reports that it has recovered.
 const RECOVERY_MARGIN: Duration = Duration::from_secs(3);
 
@@ -152,8 +151,6 @@ pub(crate) struct FaultInjector<'a> {
     weights: Vec<(Fault, u32)>,
     /// The hosts whose process or disks a running fault controls.
     reserved_hosts: Mutex<BTreeSet<Host>>,
-    /// The running faults that affect more than the storage servers in `reserved_hosts`.
-    wide_fault_count: AtomicUsize,
 }
 
 impl<'a> FaultInjector<'a> {
@@ -168,15 +165,7 @@ impl<'a> FaultInjector<'a> {
         if weights.len() > 1 {
             weights.retain(|(fault, _)| fault.count_lost_servers() <= cluster.max_lost_disk_count);
         }
-        Self {
-            workload,
-            cluster,
-            administrator,
-            is_single_fault,
-            weights,
-            reserved_hosts: Mutex::default(),
-            wide_fault_count: 0.into(),
-        }
+        Self { workload, cluster, administrator, is_single_fault, weights, reserved_hosts: Mutex::default() }
     }
 
     /// Injects one fault after another until `deadline`. Several of these may run at once.
@@ -206,34 +195,16 @@ impl<'a> FaultInjector<'a> {
             }
             cluster.lost_disk_count.fetch_add(fault.count_lost_servers(), Relaxed);
             self.reserved_hosts.lock().extend(&hosts);
-            let is_wide = hosts.is_empty() || hosts.iter().any(|host| matches!(host, Host::Metadata(_)));
-            self.wide_fault_count.fetch_add(is_wide.into(), Relaxed);
-            self.record_spare_domain();
             tracing::warn!("fault {fault:?} starts on {host:?}");
             cluster.recorder.count_event("fault", fault);
             self.inject_fault(fault, host).await?;
             tracing::warn!("fault {fault:?} ends on {host:?}");
             self.reserved_hosts.lock().retain(|host| !hosts.contains(host));
-            self.wide_fault_count.fetch_sub(is_wide.into(), Relaxed);
-            self.record_spare_domain();
             if self.is_single_fault {
                 self.wait_for_recovery().await?;
             }
         }
         Ok(())
-    }
-
-    fn record_spare_domain(&self) {
-        let (cluster, machines) = (self.cluster, self.cluster.machines.lock());
-        let is_usable = |(index, machine): &(usize, &StorageMachine)| {
-            !self.reserved_hosts.lock().contains(&Host::Storage(*index))
-                && machine.disks.iter().all(|disk| disk.get_usage().available_bytes > AMPLE_FREE_BYTES)
-        };
-        // One of them may be drained.
-        let is_certain = machines.iter().enumerate().filter(is_usable).count()
-            > usize::from(cluster.max_lost_disk_count) + 1
-            && self.wide_fault_count.load(Relaxed) == 0;
-        cluster.observer.record_spare_domain(is_certain, cluster.executor.get_time());
     }
 
     /// Returns the index of the storage server `host`, and that of the next one.
@@ -377,8 +348,6 @@ impl<'a> FaultInjector<'a> {
                     }
                     self.sleep_for_fault().await;
                 };
-                let disks = indexes.map(|index| cluster.machines.lock()[index].disks.clone()).concat();
-                disks.iter().for_each(|disk| disk.record_destruction(cluster.executor.get_time()));
                 self.crash_hosts(&indexes.map(Host::Storage), replace_disks).await;
             }
             Fault::RolledBackMetadata => self.roll_back_metadata().await,
@@ -400,7 +369,6 @@ impl<'a> FaultInjector<'a> {
         let disk_index = random.draw_number(0..machine.disks.len());
         let disk = &machine.disks[disk_index];
         let replace_disk = |replacement| async move {
-            disk.record_destruction(cluster.executor.get_time());
             cluster.machines.lock()[index].disks[disk_index] = replacement;
             self.sleep_for_fault().await;
         };
@@ -450,7 +418,6 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::RemovedServer => {
                 cluster.crash_host(host);
-                machine.disks.iter().for_each(|disk| disk.record_destruction(cluster.executor.get_time()));
                 self.sleep_for_fault().await;
                 let replacement = StorageMachine {
                     name: format!("{}-new", machine.name),

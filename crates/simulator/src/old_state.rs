@@ -88,8 +88,7 @@ impl FaultInjector<'_> {
         let disks = cluster.copy_disks(index);
         cluster.sleep_randomly(20.0..250.0).await;
         cluster.crash_host(host);
-        let discarded = std::mem::replace(&mut cluster.machines.lock()[index].disks, disks);
-        discarded.iter().for_each(|disk| disk.record_destruction(cluster.executor.get_time()));
+        cluster.machines.lock()[index].disks = disks;
         cluster.start_storage(index);
         let peer = Host::Storage(
             (index + cluster.get_random().draw_number(1..cluster.storage_count)) % cluster.storage_count,

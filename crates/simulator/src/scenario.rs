@@ -149,7 +149,6 @@ impl Scenario {
             let concurrency = if is_single_fault { 1 } else { random.draw_number(1..=4) };
             try_join_all((0..concurrency).map(|_| injector.inject_faults(deadline))).await?;
             tracing::warn!("all faults have ended");
-            cluster.observer.record_spare_domain(false, cluster.executor.get_time());
             workload.is_stopping.store(true, Relaxed);
             Ok(())
         };
@@ -290,11 +289,10 @@ impl Scenario {
     fn check_histories(&self) -> Result<(), Violation> {
         self.workload.files.lock().iter().try_for_each(|file| {
             let (events, observations) = (file.events.lock(), file.cache_observations.lock());
-            let lone_periods = self.cluster.observer.list_destroyed_lone_copies(file.id);
-            check_history(file.id, &events, &lone_periods)?;
+            check_history(file.id, &events)?;
             let mut groups = observations.chunks(OBSERVATIONS_PER_CHECK);
             groups
-                .try_for_each(|group| check_history(file.id, &[&events[..], group].concat(), &lone_periods))
+                .try_for_each(|group| check_history(file.id, &[&events[..], group].concat()))
                 .map_err(|violation| Violation::StalePage(violation.to_string()))
         })
     }

@@ -1,6 +1,7 @@
 //! A client's read. It reads the store while the write set confirms the epoch, and replies after both.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -31,6 +32,8 @@ pub(crate) struct ClientRead {
     client: u64,
     range: Range<u64>,
     pub is_leased: bool,
+    /// An incomplete primary was not sure to have the newest bytes of the range.
+    pub needs_complete_replica: AtomicBool,
     progress: Mutex<Progress>,
     /// Set by the confirmation of a provisional primary.
     uncommitted: OnceLock<Box<UncommittedState>>,
@@ -45,6 +48,7 @@ impl ClientRead {
             client,
             range,
             is_leased,
+            needs_complete_replica: AtomicBool::new(false),
             progress: Mutex::default(),
             uncommitted: OnceLock::new(),
             copies: Mutex::default(),
@@ -63,16 +67,22 @@ impl ClientRead {
             {
                 read.finish_read(&target, Ok(output), None, responder)
             }
-            _ => {
-                let (access, range) = (read.access, read.range.clone());
-                let continuation =
-                    Continuation::Read(Self::new(Read { access, range, is_leased: false }, read.client));
-                // A runtime may have run this closure under the replica's lock.
-                target.node.runtime.clone().spawn(async move {
-                    target.submit_request(access, RequestKind::ReadData, Token { responder, continuation });
-                });
-            }
+            _ => read.submit_again(target, responder),
         });
+    }
+
+    /// Repeats a leased read with a confirmation, and any other once the primary is complete.
+    fn submit_again(&self, target: Arc<Target>, responder: Responder) {
+        let (access, range) = (self.access, self.range.clone());
+        let read = Self::new(Read { access, range, is_leased: false }, self.client);
+        read.needs_complete_replica.store(!self.is_leased, Ordering::Relaxed);
+        let token = Token { responder, continuation: Continuation::Read(read) };
+        // A runtime may have run the caller under the replica's lock.
+        target
+            .node
+            .runtime
+            .clone()
+            .spawn(async move { target.submit_request(access, RequestKind::ReadData, token) });
     }
 
     /// The range and the capability must have been checked.
@@ -194,6 +204,9 @@ impl ClientRead {
                 });
             }
             Err(error) => respond_with_error(responder, target.convert_error(error)),
+            Ok(output) if !output.is_complete && !self.needs_complete_replica.load(Ordering::Relaxed) => {
+                self.submit_again(target.clone(), responder)
+            }
             // The replica has left and joined the write set since it confirmed the read.
             Ok(output) if !output.is_complete => respond_with_error(responder, StorageError::NotReady),
             Ok(output) if self.is_outdated(&output) => {

@@ -76,8 +76,11 @@ pub(crate) fn check_operation(operation: &Operation) -> Result<(), StorageError>
         Operation::Write { offset, data }
         | Operation::WriteBack { offset, data, .. }
         | Operation::CopyOverflow { offset, data, .. } => (*offset, data),
-        // The append can start as late as the unit's end.
-        Operation::Append { unit_end, data, .. } => (*unit_end, data),
+        // The primary lets an append cross the unit's end only if it does so at `minimum_offset`.
+        Operation::Append { minimum_offset, unit_end, data, .. } => {
+            let overflows = minimum_offset.saturating_add(data.get_length()) > *unit_end;
+            (if overflows { *unit_end } else { unit_end - data.get_length() }, data)
+        }
         Operation::Punch { range } | Operation::WatchRange { range } => {
             return check_range(range, MAX_FILE_SIZE);
         }
@@ -153,7 +156,7 @@ impl Target {
         self.pass_to_replica(access, RequestKind::Mutate(mutation), token);
     }
 
-    fn pass_to_replica(self: &Arc<Self>, access: ObjectAccess, kind: RequestKind, token: Token) {
+    fn pass_to_replica(self: &Arc<Self>, access: ObjectAccess, mut kind: RequestKind, token: Token) {
         let target = self.clone();
         self.run_action(access.replica, None, move |driver| match driver {
             Ok(driver) if driver.replica.get_state().identity.file == access.capability.file => {
@@ -162,6 +165,13 @@ impl Target {
                         return read.start_leased_read(&target, token.responder);
                     }
                     read.start_early_read(&target);
+                    // It may have the whole range in versions after those that it lacks, whose sources may never return.
+                    if !driver.replica.get_state().is_complete()
+                        && driver.backing.is_none()
+                        && !read.needs_complete_replica.load(std::sync::atomic::Ordering::Relaxed)
+                    {
+                        kind = RequestKind::ReadAttributes;
+                    }
                 }
                 if let Continuation::Subscribe(call) = &token.continuation
                     && access.capability.generation >= driver.replica.get_generation()
@@ -254,13 +264,17 @@ impl Token {
                     });
                     responder.respond::<StatObject>(result);
                 }
-                (_, Reply::Configured { committed, attributes, complete_replicas, writes }) => {
+                (
+                    _,
+                    Reply::Configured { committed, attributes, complete_replicas, writes, unsaved_history },
+                ) => {
                     let create_status = |info: ReplicaInfo| ObjectStatus {
                         committed,
                         attributes,
                         stored_bytes: info.owned_bytes,
                         coded_bytes: info.coded_bytes,
                         complete_replicas,
+                        unsaved_history,
                         // A freed object could not tell the writers of its successors about these subscribers.
                         writes: writes
                             .filter(|_| subscriptions.is_empty())
@@ -315,4 +329,22 @@ async fn map_data(
         Some(state) => state.apply_to_map(start, map),
         None => map,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_append_may_end_at_the_maximum_file_size() {
+        for (distance, is_valid) in [(3, true), (2, true), (1, false)] {
+            let append = Operation::Append {
+                minimum_offset: MAX_FILE_SIZE - distance,
+                is_exact: false,
+                unit_end: MAX_FILE_SIZE,
+                data: stripefs_protocol::Payload::new(vec![1; 2].into()),
+            };
+            assert_eq!(check_operation(&append).is_ok(), is_valid, "distance {distance}");
+        }
+    }
 }

@@ -94,6 +94,8 @@ async fn copy_from_members(
         }
     }
     if is_any_unreachable {
+        // The stored write set has the addresses of its epoch. If a member has registered since, this starts a new one.
+        target.node.problems.add_report(identity, epoch, Problem::NotReady);
         return Err(StorageError::NotReady);
     }
     tracing::error!(file = %identity.file, %replica, ?range, "no other member has an intact copy");

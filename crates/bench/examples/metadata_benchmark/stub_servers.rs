@@ -67,6 +67,7 @@ impl Service for StubService {
             Ok(StorageRequest::Configure(call)) => {
                 let members = call.configuration.write_set.iter();
                 responder.respond::<Configure>(Ok(ObjectStatus {
+                    unsaved_history: None,
                     coded_bytes: 0,
                     writes: None,
                     committed: Default::default(),

@@ -1,5 +1,7 @@
 //! Retries, deadlines and timeouts.
 
+mod lost_history;
+
 use std::time::Duration;
 
 use stripefs_client::*;
@@ -167,6 +169,8 @@ async fn data_is_not_reported_as_lost_when_its_servers_return() {
     let Ok(StripingReport::File { objects, .. }) = client.get_striping(file.get_id()).await else {
         panic!("no file layout")
     };
+    // An activation would carry the first write while it is in the backup's tail.
+    file.write_at(10, create_data(2, 10)).await.unwrap();
     // Two failovers leave a write set that lacks the first write, and has no source for it.
     let mut reconnections = Vec::new();
     for replica in &objects[0].replicas {

@@ -220,10 +220,11 @@ impl Cluster {
         let mut options = StorageOptions::new(format!("server-{host}"), get_address(host));
         options.tier_opener = TierOpener::from_tier(Arc::new(self.tier.clone()));
         configure(host, &mut options);
+        let address = options.address;
         let disk = self.disks[usize::from(host) - 1].clone();
         let server = StorageServer::start(self.runtime.clone(), link.clone(), metadata, options, vec![disk]);
         let server = server.await.unwrap();
-        self.services.lock().insert(get_address(host), server);
+        self.services.lock().insert(address, server);
         link
     }
 

@@ -122,3 +122,36 @@ async fn an_unacknowledged_write_that_was_read_survives_a_restart_of_the_lone_co
     connect_survivor();
     assert_eq!(timeout(CALL_TIMEOUT, read_runs(&file)).await.unwrap(), expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unacknowledged_write_that_was_read_survives_the_loss_of_the_lone_copy() {
+    // The longer history needs several commands.
+    for length in [10, 1 << 20] {
+        let mut cluster = Cluster::start().await;
+        let (client, _) = cluster.start_client(WaitPolicy::Forever);
+        let file = open_striped(&client, 1).await;
+        file.write_at(0, create_data(1, length + 90)).await.unwrap();
+        let primary = list_replica_addresses(&client, file.get_id()).await[0];
+        let mut others = Vec::from_iter(0..cluster.disks.len());
+        let survivor =
+            others.extract_if(.., |index| get_address(*index as u8 + 1) == primary).next().unwrap();
+        let connections =
+            Vec::from_iter(others.iter().map(|&index| (index, partition_server(&cluster, index))));
+        let write = file.write_at(0, create_data(2, length));
+        assert!(timeout(Duration::from_millis(100), write).await.is_err());
+        sleep_seconds(20).await;
+        let expected = timeout(CALL_TIMEOUT, read_runs(&file)).await.unwrap();
+        assert_eq!(expected[0].0, 2);
+
+        drop(partition_server(&cluster, survivor));
+        sleep_seconds(20).await;
+        for (index, connect) in connections {
+            cluster.server_links[index].clear_interceptor();
+            connect();
+        }
+        cluster.restart_server(survivor, stripefs_engine::MemoryStore::new(1 << 30)).await;
+        assert_eq!(timeout(CALL_TIMEOUT, read_runs(&file)).await.unwrap(), expected);
+        file.write_at(0, create_data(2, 1)).await.unwrap();
+        assert_eq!(read_runs(&file).await, expected);
+    }
+}

@@ -197,3 +197,36 @@ async fn fsck_reports_an_object_of_which_only_incomplete_members_remain() {
     }
     assert_eq!(kinds, [InconsistencyKind::Incomplete]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_finds_the_other_copy_at_its_new_address() {
+    let configure =
+        |_, options: &mut stripefs_storage::StorageOptions| options.scrub_interval = Duration::from_secs(20);
+    let mut cluster = Cluster::start_with(MetadataOptions::default(), configure).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    let [primary, backup] = get_replicas(&client, &file).await;
+    file.close().await.unwrap();
+    drop(file);
+    sleep_seconds(60).await;
+
+    let index = backup.server.0 as usize;
+    drop(cluster.disconnect_server(backup.location.address));
+    let disk = cluster.disks[index].recover_from_crash(0);
+    cluster
+        .restart_server_with(index, disk, |_, options| options.address = crate::fixture::get_address(50))
+        .await;
+    // A primary that can resume its epoch would report the silent member itself.
+    let primary_index = primary.server.0 as usize;
+    cluster
+        .restart_server_with(primary_index, cluster.disks[primary_index].recover_from_crash(0), configure)
+        .await;
+    *cluster.server_links[primary.server.0 as usize].silent_address.lock() = Some(backup.location.address);
+    sleep_seconds(60).await;
+
+    let (disk, replica) = (&cluster.disks[primary.server.0 as usize], primary.location.replica);
+    disk.corrupt_range(replica, 100..200);
+    sleep_seconds(120).await;
+    assert_eq!(disk.read_range(replica, 0..UNIT).unwrap().data.data, create_data(1, UNIT));
+}

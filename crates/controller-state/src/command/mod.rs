@@ -12,6 +12,7 @@ pub mod pause;
 pub mod rebalance;
 pub(crate) mod retirement;
 pub mod revocation;
+pub mod saved_history;
 pub mod shard;
 pub mod tier;
 pub mod timeline;
@@ -78,6 +79,7 @@ pub enum Command {
         server: ServerId,
         total_bytes: u64,
     },
+    SaveHistory(saved_history::HistoryPart),
 }
 
 impl Command {
@@ -101,6 +103,7 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
         Command::FinishTargetCheck { target, registration, check } => {
             lineage::finish_target_check(transaction, target, registration, check)
         }
+        Command::SaveHistory(part) => saved_history::save_part(transaction, part),
         Command::BeginTimeline(id) => timeline::begin_timeline(transaction, id),
         Command::AdvanceTimeline(id) => timeline::advance_timeline(transaction, id),
         Command::RecordRollback(witness) => timeline::record_rollback(transaction, &witness),

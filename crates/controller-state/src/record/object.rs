@@ -127,6 +127,11 @@ impl ObjectRecord {
         self.replicas.iter().filter(|replica| !replica.is_destination() && !self.is_member(replica.id))
     }
 
+    /// A saved history is needed until a full write set has activated a later epoch.
+    pub fn may_have_saved_history(&self) -> bool {
+        self.write_set.mode == AccessMode::Provisional || !self.prior_write_sets.is_empty()
+    }
+
     pub fn is_degraded(&self, copy_count: u8) -> bool {
         self.list_copies().filter(|replica| replica.is_complete).count() < copy_count.into()
     }

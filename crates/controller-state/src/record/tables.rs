@@ -9,6 +9,7 @@ use stripefs_protocol::archive::ChunkRun;
 use stripefs_protocol::metadata::RebalanceStatus;
 
 use super::{FileRecord, MigrationRecord, ServerRecord, TargetRecord};
+use crate::command::saved_history::HistoryId;
 use crate::record::archive::{ArchiveCounters, TierRecord};
 use crate::record::freed::FreedObject;
 use crate::record::rebalance::Quotas;
@@ -57,6 +58,10 @@ pub const LAST_MARK: Table<(), u64> = Table::new(172);
 pub const ROLLBACK_REASON: Table<(), String> = Table::new(173);
 /// The IDs that were skipped at the start of the most recent timelines.
 pub const SKIPPED_IDS: Table<(), Vec<crate::command::timeline::SkippedIds>> = Table::new(174);
+
+/// The complete history in `SAVED_HISTORY_PARTS`.
+pub const SAVED_HISTORIES: Table<ObjectId, HistoryId> = Table::new(186);
+pub const SAVED_HISTORY_PARTS: Table<(ObjectId, (HistoryId, u32)), Vec<u8>> = Table::new(187);
 
 /// A restore has found replicas up to this ID. Only an administrator deletes those that no record references.
 pub const LAST_RETAINED_REPLICA: Table<(), ReplicaId> = Table::new(190);

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stripefs_consensus::{StoreError, Table, Transaction};
-use stripefs_layout::{FileId, Generation, ReplicaId, TargetId};
+use stripefs_layout::{FileId, Generation, ObjectId, ReplicaId, TargetId};
 use stripefs_protocol::metadata::FileError;
 
 use super::tables::*;
 use super::{FileRecord, SealState, ShardLocation, ShardRecord};
 use crate::UpdateError;
+use crate::command::saved_history::replace_history;
 use crate::command::shard::update_groups;
 use crate::command::timeline::has_timeline;
 use crate::record::archive::ArchiveEntries;
@@ -19,6 +20,8 @@ struct IndexEntries {
     /// The value tells whether the deletion waits for older layout locks, as after a migration.
     replicas: BTreeMap<(TargetId, ReplicaId), bool>,
     healthy_members: BTreeSet<(TargetId, ReplicaId)>,
+    /// The objects that may have a saved history.
+    unsettled_objects: BTreeSet<ObjectId>,
     generation: Generation,
     object_count: u64,
     degraded_object_count: u64,
@@ -38,6 +41,7 @@ impl IndexEntries {
             ..Self::default()
         };
         for object in &record.objects {
+            entries.unsettled_objects.extend(object.may_have_saved_history().then_some(object.id));
             let replicas = object.replicas.iter();
             entries
                 .replicas
@@ -135,6 +139,9 @@ impl<'a> FileUpdate<'a> {
     fn update_indexes(self, current: &IndexEntries, may_have_locks: bool) -> Result<(), StoreError> {
         let Self { transaction, file, record, mut counters, previous, .. } = self;
         current.archive.update_indexes(transaction, file, &previous.archive)?;
+        for &object in previous.unsettled_objects.difference(&current.unsettled_objects) {
+            replace_history(transaction, object, None)?;
+        }
         let mut deltas = BTreeMap::<TargetId, (i64, i64)>::new();
         for &(target, replica) in current.replicas.keys().filter(|key| !previous.replicas.contains_key(key)) {
             TARGET_REPLICAS.put_row(transaction, &(target, (file, replica)), &());

@@ -1,5 +1,7 @@
 //! Sends each object its configuration and generation, and records what the primary answers.
 
+mod saved_history;
+
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -10,8 +12,8 @@ use stripefs_planning::trust::assess_disk;
 use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::object::{DiskTrust, Member, ObjectConfiguration, PriorWriteSet};
 use stripefs_protocol::storage::{Configure, ObjectStatus};
-use stripefs_rpc::Lane;
 
+use self::saved_history::send_configure;
 use super::fill::describe_backing;
 use super::{Backoff, CallResult, Event, Reconciler, Step};
 use crate::routes::describe_groups;
@@ -128,12 +130,14 @@ impl Reconciler {
                     groups: describe_groups(step.cluster, record),
                     generation_changes,
                     is_provisional: object.write_set.is_read_only() && !record.is_immutable(),
+                    is_history_unsaved: false,
+                    saved_history: None,
                     is_frozen: object.freeze.is_some() && record.get_freeze_generation() == freed_generation,
                     last_epoch: if has_agreed { step.last_epoch } else { Epoch::default() },
                     label,
                 };
+                let reply = send_configure(step, object, address, call);
                 let (object, epoch) = (object.id, object.get_epoch());
-                let reply = step.controller.call_storage(address, Lane::Control, call);
                 step.calls.push(
                     reply.map(move |result| Event::Configure { object, epoch, generation, result }).boxed(),
                 );

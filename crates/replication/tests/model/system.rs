@@ -104,6 +104,8 @@ impl System {
             backing: None,
             groups: Vec::new(),
             is_provisional: false,
+            is_history_unsaved: false,
+            saved_history: None,
             is_frozen: false,
             label: Default::default(),
             last_epoch: Epoch::default(),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stripefs_client::{Client, StripingReport};
+use stripefs_controller_state::record::tables::SAVED_HISTORY_PARTS;
 use stripefs_controller_state::record::{FileRecord, GroupRecord};
 use stripefs_engine::Store;
 use stripefs_layout::{MAX_FILE_SIZE, ReplicaId};
@@ -46,6 +47,11 @@ pub(crate) async fn check_convergence(workload: &Workload, client: &Client) -> R
 
     if let Some(key) = find_leaked_object(workload) {
         return Err(format!("archive object {key} is leaked"));
+    }
+
+    let parts = SAVED_HISTORY_PARTS.scan_rows(&*workload.cluster.consensus.get_view(), &(), None, 1);
+    if let Some((key, _)) = parts.expect("a state in memory is readable").first() {
+        return Err(format!("part {key:?} of a saved history is leaked"));
     }
 
     let mut layouts = Vec::new();

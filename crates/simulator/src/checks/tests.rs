@@ -7,7 +7,7 @@ use crate::history::{Cell, Event, Operation, decode_cells, encode_cells};
 use crate::platform::Time;
 
 fn check_history(events: &[Event]) -> Result<(), Violation> {
-    super::check_history(Default::default(), events, &[])
+    super::check_history(Default::default(), events)
 }
 
 fn create_event(seconds: Range<u64>, operation: Operation) -> Event {
@@ -152,42 +152,12 @@ fn a_failed_append_is_whole_or_absent_unless_its_client_crashed() {
 }
 
 #[test]
-fn the_loss_of_a_lone_copy_may_undo_only_an_unacknowledged_write() {
-    let is_accepted = |has_succeeded, lone_seconds: Range<u64>| {
-        let events = [
-            create_write(1..2, 0, 1..2),
-            Event { has_succeeded, ..create_write(3..6, 0, 2..4) },
-            create_read(7..8, 0..2, &[2, 3]),
-            create_read(11..12, 0..2, &[1]),
-        ];
-        let period = Time::from_secs(lone_seconds.start)..Time::from_secs(lone_seconds.end);
-        super::check_history(Default::default(), &events, &[period]).is_ok()
-    };
-    assert!(is_accepted(false, 4..10));
-    assert!(!is_accepted(true, 4..10), "the write was acknowledged");
-    assert!(!is_accepted(false, 9..10), "a full write set has returned the write");
-    assert!(!is_accepted(false, 4..13), "the write vanished before the loss");
-}
-
-#[test]
-fn a_read_that_spans_the_loss_of_a_lone_copy_matches_either_copy() {
-    let is_accepted = |observation| {
-        let events = [
-            create_write(1..2, 0, 1..2),
-            Event { has_succeeded: false, ..create_write(3..6, 0, 2..4) },
-            create_read(7..8, 0..2, &[2, 3]),
-            observation,
-            create_read(11..12, 0..2, &[1]),
-            create_write(13..14, 0, 4..5),
-        ];
-        let period = Time::from_secs(4)..Time::from_secs(10);
-        super::check_history(Default::default(), &events, &[period]).is_ok()
-    };
-    for cells in [&[2, 3][..], &[1], &[4]] {
-        assert!(is_accepted(create_read(9..15, 0..2, cells)), "{cells:?}");
-    }
-    for cells in [&[][..], &[0], &[1, 3], &[9]] {
-        assert!(!is_accepted(create_read(9..15, 0..2, cells)), "{cells:?}");
-    }
-    assert!(!is_accepted(create_event(9..15, Operation::GetSize { size: 0 })));
+fn an_unacknowledged_write_that_was_read_must_not_vanish() {
+    let events = [
+        create_write(1..2, 0, 1..2),
+        Event { has_succeeded: false, ..create_write(3..6, 0, 2..4) },
+        create_read(7..8, 0..2, &[2, 3]),
+        create_read(11..12, 0..2, &[1]),
+    ];
+    assert!(check_history(&events[..3]).is_ok() && check_history(&events).is_err());
 }

@@ -16,11 +16,11 @@ use stripefs_protocol::history::Extent;
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::storage::StoredReplica;
 use stripefs_protocol::{Payload, VersionSet};
-use stripefs_replication::{Record, ReplicaState};
+use stripefs_replication::ReplicaState;
 use tokio::sync::Notify;
 
 use super::observer::{DiskObserver, list_contents};
-use super::{Host, Process, Random, Time};
+use super::{Host, Process, Random};
 
 /// How long a flush hangs before the engine reports [`DiskHealth::Stalled`].
 const STALL_DETECTION_TIME: Duration = Duration::from_secs(1);
@@ -33,8 +33,6 @@ pub(crate) struct Disk {
     observer: Arc<DiskObserver>,
     /// The contents of the entries in each queued change.
     queued_contents: Mutex<VecDeque<Vec<Content>>>,
-    /// The replica and the write set in each activation since the last flush began.
-    queued_activations: Mutex<Vec<(ReplicaId, Vec<ReplicaId>)>>,
     change_queued: Notify,
     is_stalled: Mutex<bool>,
     /// What each change adds to the duration of a flush.
@@ -49,7 +47,6 @@ impl Disk {
             host,
             observer,
             queued_contents,
-            queued_activations: Mutex::default(),
             change_queued: Notify::new(),
             is_stalled,
             change_duration,
@@ -62,13 +59,6 @@ impl Disk {
         let kept_count = if random.draw_bool(0.5) { 0 } else { random.draw_number(0..=queued_count) };
         self.log_durable_changes(kept_count);
         Self::new(self.store.recover_from_crash(kept_count), self.host, self.observer.clone())
-    }
-
-    /// Call this after the server's crash, if the disk's content is discarded.
-    pub fn record_destruction(&self, now: Time) {
-        for stored in self.list_replicas(None, usize::MAX).unwrap_or_default() {
-            self.observer.record_destruction(stored.identity.file, stored.replica, now);
-        }
     }
 
     pub fn set_stalled(&self, is_stalled: bool) {
@@ -96,9 +86,6 @@ impl Disk {
                 continue;
             }
             let start = executor.get_time();
-            for (replica, members) in self.queued_activations.lock().drain(..) {
-                self.observer.record_activation(replica, members, start);
-            }
             executor.sleep(executor.random.draw_duration(0.1..max_latency_milliseconds)).await;
             while *self.is_stalled.lock() {
                 if executor.get_time() - start >= STALL_DETECTION_TIME {
@@ -141,10 +128,6 @@ impl Store for Disk {
                 }
                 completion(result);
             });
-        }
-        if let Change::Apply(Record::Activate(activation)) = &change {
-            let members = activation.write_set.iter().map(|member| member.location.replica);
-            self.queued_activations.lock().push((replica, members.collect()));
         }
         self.queued_contents.lock().push_back(list_contents(&change));
         self.store.submit_change(replica, change, completion);

@@ -1,20 +1,18 @@
 //! What all disks of the cluster report to the checkers and the fault injector.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_engine::{Change, ShardChange};
-use stripefs_layout::{FileId, Generation, ReplicaId};
+use stripefs_layout::Generation;
 use stripefs_protocol::coding::{CodewordId, Content, FragmentKey, Reference};
-use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
 use stripefs_replication::Record;
 use tokio::sync::oneshot;
 
-use super::{Host, Time};
+use super::Host;
 use crate::history::{CELL_SIZE, Cell, decode_first_cells};
 
 const MIN_INLINE_COPY_COUNT: usize = 2;
@@ -91,50 +89,9 @@ impl DurableData {
 pub(crate) struct DiskObserver {
     durable: Mutex<DurableData>,
     reconfiguration_waiters: Mutex<Vec<oneshot::Sender<Host>>>,
-    /// The members of write sets that the lost disks can destroy: since when, and the members of the last one.
-    lone_replicas: Mutex<FxHashMap<ReplicaId, (Time, Vec<ReplicaId>)>>,
-    /// Since when a full write set has certainly been possible.
-    spare_domain_time: Mutex<Option<Time>>,
-    max_lost_disk_count: u8,
-    destroyed_lone_copies: Mutex<Vec<(FileId, Range<Time>)>>,
 }
 
 impl DiskObserver {
-    pub fn new(max_lost_disk_count: u8) -> Self {
-        Self { max_lost_disk_count, ..Self::default() }
-    }
-
-    /// Returns the periods in which `file` was served by a lone copy whose disk was destroyed at the period's end.
-    pub fn list_destroyed_lone_copies(&self, file: FileId) -> Vec<Range<Time>> {
-        let copies = self.destroyed_lone_copies.lock();
-        copies.iter().filter(|(id, _)| *id == file).map(|(_, period)| period.clone()).collect()
-    }
-
-    pub fn record_spare_domain(&self, is_certain: bool, now: Time) {
-        let mut time = self.spare_domain_time.lock();
-        *time = is_certain.then(|| time.unwrap_or(now));
-    }
-
-    pub(super) fn record_activation(&self, replica: ReplicaId, members: Vec<ReplicaId>, now: Time) {
-        let mut lone_replicas = self.lone_replicas.lock();
-        let has_spare_domain =
-            self.spare_domain_time.lock().is_some_and(|time| time + UNREACHABLE_TIMEOUT <= now);
-        // The documented exception covers only a write set that could not be full.
-        if members.len() <= self.max_lost_disk_count.into() && !has_spare_domain {
-            lone_replicas.entry(replica).or_insert((now, Vec::new())).1 = members;
-        } else {
-            lone_replicas.remove(&replica);
-        }
-    }
-
-    pub(super) fn record_destruction(&self, file: FileId, replica: ReplicaId, now: Time) {
-        let mut lone_replicas = self.lone_replicas.lock();
-        lone_replicas.values_mut().for_each(|(_, members)| members.retain(|member| *member != replica));
-        if let Some((start, _)) = lone_replicas.remove(&replica).filter(|(_, members)| members.is_empty()) {
-            self.destroyed_lone_copies.lock().push((file, start..now));
-        }
-    }
-
     pub fn record_durable_content(&self, host: Host, content: Content) {
         let mut durable = self.durable.lock();
         match content {
@@ -200,17 +157,6 @@ mod tests {
     use stripefs_protocol::coding::FragmentPlacement;
 
     use super::*;
-
-    #[test]
-    fn the_loss_of_a_lone_copy_is_exempt_only_without_a_spare_domain() {
-        for (has_spare_domain, seconds, expected_count) in [(false, 60, 1), (true, 1, 1), (true, 60, 0)] {
-            let (observer, replica, now) = (DiskObserver::new(1), ReplicaId(1), Time::from_secs(seconds));
-            observer.record_spare_domain(has_spare_domain, Time::ZERO);
-            observer.record_activation(replica, vec![replica], now);
-            observer.record_destruction(FileId(2), replica, now);
-            assert_eq!(observer.list_destroyed_lone_copies(FileId(2)).len(), expected_count);
-        }
-    }
 
     #[test]
     fn two_fragments_at_one_address_count_only_if_its_server_was_replaced_between_them() {

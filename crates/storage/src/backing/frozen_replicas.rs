@@ -51,7 +51,16 @@ impl FrozenReplicas<'_> {
         sources
     }
 
+    fn check_replicas(&self, range: &Range<u64>) -> Result<(), StorageError> {
+        if self.object.replicas.is_empty() {
+            let reason = format!("all complete replicas of object {} are lost", self.object.object);
+            return Err(StorageError::BackingLost { range: range.clone(), reason });
+        }
+        Ok(())
+    }
+
     pub async fn read_page(&self, range: Range<u64>, priority: CopyPriority) -> Result<Page, StorageError> {
+        self.check_replicas(&range)?;
         let read_replica = async |source| {
             let response =
                 self.fetch_extents(source, range.clone(), CommittedPrefix::default(), priority).await?;
@@ -71,6 +80,7 @@ impl FrozenReplicas<'_> {
 
     /// Lists the first ranges within `range` that hold data and belong to `stripe`.
     pub async fn map_page(&self, stripe: Stripe, range: Range<u64>) -> Result<MapResponse, StorageError> {
+        self.check_replicas(&range)?;
         let map_replica = async |source: ReplicaLocation| {
             let call = MapReplica { source, sequence: self.object.sequence, stripe, range: range.clone() };
             let reply = self.target.node.transport.call(source.address, Lane::Control, call);

@@ -1,0 +1,74 @@
+//! Objects whose complete copies are all removed.
+
+use std::time::Duration;
+
+use stripefs_client::*;
+use stripefs_protocol::metadata::{ReplicaReport, ServerState, SetServerState};
+
+use crate::fixture::*;
+use crate::scrub::get_replicas;
+
+async fn destroy_servers(cluster: &Cluster, client: &Client, replicas: &[ReplicaReport]) {
+    replicas.iter().for_each(|replica| cluster.stop_server(replica.location.address));
+    let servers = replicas.iter().map(|replica| replica.server).collect();
+    client.get_administration().call(SetServerState { servers, state: ServerState::Removed }).await.unwrap();
+    sleep_seconds(20).await;
+}
+
+async fn assert_lost(file: &File, offset: u64) {
+    let result = tokio::time::timeout(Duration::from_secs(5), file.read_at(offset, 1)).await;
+    assert_eq!(result.expect("the read hangs").unwrap_err().get_errno(), libc::EIO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_incomplete_replacement_serves_the_new_bytes_and_fails_the_others() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    sleep_seconds(1).await;
+    let replicas = get_replicas(&client, &file).await;
+    cluster.stop_server(replicas[0].location.address);
+    file.write_at(UNIT, create_data(2, UNIT)).await.unwrap();
+    destroy_servers(&cluster, &client, &replicas).await;
+
+    assert_lost(&file, 0).await;
+    assert_eq!(file.read_at(UNIT, UNIT as usize).await, Ok(create_data(2, UNIT)));
+
+    file.set_size(0).await.unwrap();
+    file.write_at(10, create_data(3, 10)).await.unwrap();
+    assert_eq!(read_runs(&file).await, [(0, 10), (3, 10)]);
+    sleep_seconds(30).await;
+    let status = client.get_administration().get_status().await.unwrap().data;
+    assert_eq!((status.damaged_files, status.degraded_object_count), (vec![], 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_unfilled_bytes_of_a_lost_frozen_object_give_an_error() {
+    for has_replacement in [false, true] {
+        let cluster = Cluster::start().await;
+        let (client, _) = cluster.start_client(WaitPolicy::Forever);
+        let file = open_striped(&client, 1).await;
+        file.write_at(0, create_data(1, 40 * UNIT)).await.unwrap();
+        let replicas = get_replicas(&client, &file).await;
+        let servers = (0..4)
+            .map(stripefs_layout::ServerId)
+            .filter(|id| replicas.iter().all(|replica| replica.server != *id));
+        let placement = Placement { servers: servers.collect(), ..Placement::default() };
+        let administration = client.get_administration();
+        administration
+            .start_conversion(file.get_id(), StripingChange::default(), placement, Some(1))
+            .await
+            .unwrap();
+        sleep_seconds(2).await;
+        if has_replacement {
+            cluster.stop_server(replicas[0].location.address);
+            sleep_seconds(10).await;
+        }
+        destroy_servers(&cluster, &client, &replicas).await;
+
+        assert_lost(&file, 39 * UNIT).await;
+        file.write_at(0, create_data(2, 40 * UNIT)).await.unwrap();
+        assert_eq!(read_runs(&file).await, [(2, 40 * UNIT)]);
+    }
+}

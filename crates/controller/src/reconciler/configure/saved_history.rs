@@ -1,0 +1,55 @@
+//! Saves the history of a provisional epoch before it serves reads, and passes it to later epochs.
+
+use std::net::SocketAddr;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::command::saved_history::{find_saved_epoch, load_history, split_history};
+use stripefs_controller_state::record::{AccessMode, ObjectRecord};
+use stripefs_protocol::storage::{Configure, ObjectStatus, StorageError};
+use stripefs_rpc::{CallError, Lane};
+
+use crate::controller::convert_store_error;
+use crate::reconciler::{CallResult, Step};
+
+/// Sets the fields of `call` that concern the saved history, and sends it.
+pub(super) fn send_configure(
+    step: &Step,
+    object: &ObjectRecord,
+    address: SocketAddr,
+    mut call: Configure,
+) -> BoxFuture<'static, CallResult<ObjectStatus>> {
+    let (controller, file, id, epoch) = (step.controller.clone(), step.file, object.id, object.get_epoch());
+    let (is_provisional, is_activated) =
+        (object.write_set.mode == AccessMode::Provisional, object.is_activated);
+    let saved_epoch = if object.may_have_saved_history() {
+        // `read_state` would deadlock, since the step holds the lock of the cluster map.
+        find_saved_epoch(&*controller.get_view(), id).map_err(convert_store_error)
+    } else {
+        Ok(None)
+    };
+    if !is_provisional && matches!(saved_epoch, Ok(None)) {
+        return controller.call_storage(address, Lane::Control, call).boxed();
+    }
+    let convert_error = move |error| {
+        tracing::debug!(%file, object = %id, %epoch, %error, "cannot save or load the history");
+        CallError::Service(StorageError::NotReady)
+    };
+    let exchange = async move {
+        let saved_epoch = saved_epoch.map_err(convert_error)?;
+        call.is_history_unsaved = is_provisional && saved_epoch != Some(epoch);
+        if !is_activated && saved_epoch.is_some() {
+            let history = controller.read_state_in_background(move |view, _| load_history(view, id, epoch));
+            call.saved_history = history.await.map_err(convert_error)?;
+        }
+        let mut status = controller.call_storage(address, Lane::Control, call.clone()).await?;
+        let Some(history) = status.unsaved_history.take() else { return Ok(status) };
+        for part in split_history(file, id, &history) {
+            controller.propose_command(&Command::SaveHistory(part)).await.map_err(convert_error)?;
+        }
+        let call = Configure { is_history_unsaved: false, saved_history: None, ..call };
+        controller.call_storage(address, Lane::Control, call).await
+    };
+    exchange.boxed()
+}

@@ -1,0 +1,14 @@
+# A read waits for an append beside `sendfile`
+
+**Not fixed.**
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** Without a spare failure domain an append waits. If `sendfile` read the file on the same mount at the failure, `pread` waited
+for the whole outage too.
+
+**Cause.** The kernel's `fuse_direct_io` takes the inode lock for a read if `filemap_range_has_writeback` holds, which any locked page of the
+range satisfies. The page of `sendfile` is locked during the failover, and the waiting append holds the inode lock.
+
+**Why it remains.** The read never reaches the mount's process, and only the append's reply releases the lock. An error there would break
+the guarantee that writes wait. Reads need `FOPEN_DIRECT_IO` for their consistency. Other mounts are not affected.
