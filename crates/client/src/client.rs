@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use stripefs_layout::{FileId, SessionId, Striping};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{Attributes, Create, FileKind, GetLayout, NewFile, Open, User};
+use stripefs_protocol::metadata::{
+    Attributes, Create, FileError, FileKind, GetAttributes, GetLayout, NewFile, Open, User,
+};
 use stripefs_rpc::{Credential, TlsTransport, Transport};
 use stripefs_runtime::Runtime;
 
@@ -35,6 +37,19 @@ impl Drop for UnansweredCreate<'_> {
 }
 
 impl Client {
+    /// Returns the mode of `file`, and whether it has file capabilities. It asks no storage server, and takes no lease.
+    #[doc(hidden)]
+    pub async fn get_privileges(&self, user: &User, file: FileId) -> Result<(u16, bool)> {
+        let (attributes, capabilities) = futures::join!(
+            self.context.call_metadata(GetAttributes { file }),
+            self.get_extended_attribute(user, file, b"security.capability")
+        );
+        match capabilities {
+            Err(Error::File(FileError::NoAttribute)) => Ok((attributes?.mode, false)),
+            result => result.and(Ok((attributes?.mode, true))),
+        }
+    }
+
     /// Loads the credential. Connections and the session are opened on demand, on the current tokio runtime.
     pub async fn connect(options: &ClientOptions) -> Result<Self> {
         Self::connect_for_process(options, std::process::id()).await

@@ -97,6 +97,9 @@ impl Dispatcher {
             let user = caller.get_user();
             let result =
                 file_system.client.create_entry(&user, to_file_id(parent), &name, mode, new_file).await;
+            let result = result.inspect(|attributes| {
+                file_system.record_entry(caller, to_file_id(parent), &name, attributes)
+            });
             file_system.report_attributes(result).await
         });
     }
@@ -140,7 +143,8 @@ impl Filesystem for Dispatcher {
         configure_kernel(config)
     }
 
-    fn forget(&self, request: &Request, _: INodeNo, _: u64) {
+    fn forget(&self, request: &Request, node: INodeNo, _: u64) {
+        self.file_system.forget_directory(to_file_id(node));
         self.buffers.handle_forget(request);
     }
 
@@ -284,7 +288,11 @@ impl Filesystem for Dispatcher {
             owner.map_or(Ok(()), |owner| runner.register_write(caller, node, owner))?;
             match file_system.write(caller, write).await {
                 Err(Errno::EAGAIN) if owner.is_some() => Err(file_system.choose_timeout_errno(caller, to_file_id(node)).await),
-                result => result.map(|()| length),
+                Err(errno) => Err(errno),
+                Ok(()) => {
+                    let is_unprivileged = flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+                    file_system.clear_new_privileges(caller, handle, is_unprivileged).await.map(|()| length)
+                }
             }
         });
     }
@@ -415,7 +423,8 @@ impl Filesystem for Dispatcher {
         mode: FallocateFlags, reply: ReplyEmpty,
     ) {
         run!(self, request, reply, RequestClass::Write, |file_system, caller| {
-            file_system.allocate(caller, handle, offset..offset.saturating_add(length), mode).await
+            file_system.allocate(caller, handle, offset..offset.saturating_add(length), mode).await?;
+            file_system.clear_new_privileges(caller, handle, caller.uid != 0).await
         });
     }
 
@@ -441,7 +450,9 @@ impl Filesystem for Dispatcher {
         reply: ReplyCopyFileRange,
     ) {
         run!(self, request, reply, RequestClass::Write, |file_system, caller| {
-            file_system.copy_range(caller, (source, source_offset), (destination, destination_offset), length).await
+            let length =
+                file_system.copy_range(caller, (source, source_offset), (destination, destination_offset), length).await?;
+            file_system.clear_new_privileges(caller, destination, caller.uid != 0).await.map(|()| length)
         });
     }
 }

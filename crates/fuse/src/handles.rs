@@ -1,6 +1,5 @@
 //! The files and directories that the kernel has open.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use fuser::{Errno, FileHandle, OpenAccMode};
@@ -72,6 +71,4 @@ pub(crate) struct OpenFile {
     pub(crate) transfers: TransferHistory,
     pub(crate) aborted_write: OnceLock<Record<RequestRecord>>,
     pub(crate) position: Arc<RingPosition>,
-    /// A write on this handle has already looked for file capabilities.
-    pub(crate) has_checked_capabilities: AtomicBool,
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -104,6 +105,9 @@ impl Worker {
         client.enable_cache();
         file_system.restore_handles()?;
         file_system.restore_unfinished_requests(predecessor == Predecessor::Aborted)?;
+        if store.get_header().worker_count.fetch_add(1, Ordering::SeqCst) > 0 {
+            file_system.record_unknown_directories();
+        }
         secret_directory.start_mount_table_watch()?;
         let lock_waits = store.take_records::<LockWait>()?.into_iter();
         let lock_waits = lock_waits.filter(|_| predecessor == Predecessor::Drained);

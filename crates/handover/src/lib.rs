@@ -60,6 +60,8 @@ pub struct Header {
     pub readable_handle_count: AtomicU64,
     /// The boot time in nanoseconds at which those caches may be stale, unless the worker is running.
     pub lease_deadline: AtomicU64,
+    /// The number of workers that have started.
+    pub worker_count: AtomicU64,
 }
 
 /// The memory file. Any number of processes may have it open.

@@ -21,6 +21,7 @@ mod secret_directory;
 mod state;
 mod table;
 mod truncation;
+mod update_queue;
 mod updates;
 mod users;
 mod write_backs;
@@ -82,6 +83,10 @@ pub(crate) struct KernelInode {
     attributes: Mutex<Option<Attributes>>,
     /// The thread that has created the file, until its next attribute request.
     creator: Mutex<Option<u32>>,
+    /// The latest generation in which the file had no set-ID bit and no capability.
+    pub(crate) unprivileged_generation: Mutex<Option<stripefs_layout::Generation>>,
+    /// Lets concurrent writes share the query of those.
+    pub(crate) privilege_query: tokio::sync::Mutex<()>,
     pub(crate) has_had_locks: AtomicBool,
     /// The number of lock releases that are still running although their `close` has returned.
     pub(crate) pending_release_count: watch::Sender<usize>,
@@ -101,6 +106,8 @@ impl KernelInode {
             failures: Mutex::new((0, Errno::EIO)),
             attributes: Mutex::default(),
             creator: Mutex::default(),
+            unprivileged_generation: Mutex::default(),
+            privilege_query: Default::default(),
             has_had_locks: AtomicBool::new(false),
             pending_release_count: watch::Sender::new(0),
         }
@@ -119,6 +126,7 @@ impl KernelInode {
             {
                 return Err(errno);
             }
+            self.dequeue_update();
             state_change.await;
         }
     }
@@ -162,6 +170,7 @@ impl KernelInode {
 
     /// Replaces the size that an earlier worker has left. It must precede the first handle.
     pub(crate) fn reset_kernel_cache(self: &Arc<Self>) {
+        self.state.lock().is_update_queued = true;
         self.change_state(|state| state.forget_kernel_state(Instant::now()));
         self.has_had_locks.store(true, Ordering::SeqCst);
     }
@@ -190,6 +199,11 @@ impl KernelInode {
     /// Records attributes that the mount has changed without a reply that carries them.
     pub(crate) fn record_attributes(self: &Arc<Self>, attributes: &Attributes) {
         self.change_state(|state| state.prepare_reply(attributes.size, attributes.into()));
+    }
+
+    /// Records a read that the kernel would have answered itself at or past its size.
+    pub(crate) fn record_asynchronous_read(&self) {
+        self.state.lock().record_asynchronous_read();
     }
 
     /// Records any request of a thread, whose previous call has therefore returned.

@@ -128,7 +128,7 @@ impl SecretDirectory {
     }
 
     /// Runs `call` with a descriptor of the directory, on a thread that can wait for this mount's replies.
-    pub(super) async fn run_call<T: Send + 'static>(
+    pub(crate) async fn run_call<T: Send + 'static>(
         self: &Arc<Self>,
         call: impl FnOnce(BorrowedFd) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {

@@ -38,6 +38,7 @@ pub(super) struct Users {
     pub(super) has_concurrent_writers: bool,
     /// The kernel has read pages. It does not report when it has dropped the last one.
     pub(super) has_pages: bool,
+    pub(super) has_asynchronous_reads: bool,
     /// A write has appended, although its descriptor was opened without `O_APPEND`.
     pub(super) has_appended: bool,
 }

@@ -8,7 +8,7 @@ use stripefs_client::{Bytes, File};
 
 use super::Result;
 use crate::convert::to_errno;
-use crate::inspection::{Transfer, WriteCall};
+use crate::inspection::{Origin, Transfer, WriteCall};
 use crate::kernel_inode::{PendingWrite, WritePosition};
 use crate::request::Caller;
 
@@ -40,6 +40,10 @@ pub(super) async fn find_placement(
         if appends == Some(false) && write.position != WritePosition::Inflated {
             let is_ambiguous = call == Some(WriteCall::RETURNED) && write.may_be_overtaken_append();
             return Ok(if is_ambiguous { Placement::Ambiguous } else { Placement::AtOffset });
+        }
+        // The offset is that of an inflated size only by the program's choice.
+        if appends == Some(false) && caller.get_thread().find_origin(transfer).await == Some(Origin::Call { uses_position: false }) {
+            return Err(Errno::EFBIG);
         }
         let is_append = appends.unwrap_or(has_append_flag);
         let is_past_end = matches!(write.position, WritePosition::PastEnd | WritePosition::Inflated);

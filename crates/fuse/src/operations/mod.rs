@@ -5,6 +5,7 @@ mod data;
 mod directory;
 mod extended_attributes;
 mod locks;
+mod moved_directories;
 mod namespace;
 mod open;
 mod position;
@@ -50,6 +51,7 @@ pub(crate) struct FileSystem {
     striping_refusals: extended_attributes::StripingRefusals,
     files: HandleTable<OpenFile, FileRecord>,
     directories: HandleTable<directory::OpenDirectory, directory::DirectoryRecord>,
+    directory_entries: Mutex<moved_directories::DirectoryEntries>,
     inodes: Mutex<InodeTable>,
 }
 
@@ -73,6 +75,7 @@ impl FileSystem {
             striping_refusals: Default::default(),
             files: HandleTable::default(),
             directories: HandleTable::default(),
+            directory_entries: Mutex::default(),
             inodes: Mutex::default(),
         }
     }
@@ -101,7 +104,10 @@ impl FileSystem {
                 return self.report_attributes(Ok(attributes)).await;
             }
         }
-        self.report_attributes(self.client.get_attributes(file).await).await
+        self.complete_pending_move(caller).await;
+        let attributes = self.client.get_attributes(file).await.map_err(to_errno)?;
+        self.check_parent(caller, &attributes).await;
+        self.report_attributes(Ok(attributes)).await
     }
 
     /// Answers the attribute request of `lseek(SEEK_END)`, the only one with a handle.

@@ -4,6 +4,7 @@ use fuser::{Errno, FileAttr, FileHandle, RenameFlags};
 use stripefs_client::{AttributeChanges, Attributes, FileId, RenameMode, TimeChange, User};
 use stripefs_layout::MAX_FILE_SIZE;
 
+use super::privileges::has_set_id;
 use super::{FileSystem, Result};
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::kernel_inode::{ChangeExtent, LockHolder, LockedRequest, SECRET_DIRECTORY};
@@ -27,7 +28,9 @@ impl FileSystem {
             Some(result) => result,
             None => self.client.look_up_name(&caller.get_user(), parent, name).await,
         };
-        self.prepare_reply(&result.map_err(to_errno)?, !connection.secret_directory.is_open()).await
+        let attributes = result.map_err(to_errno)?;
+        self.record_entry(caller, parent, name, &attributes);
+        self.prepare_reply(&attributes, !connection.secret_directory.is_open()).await
     }
 
     pub(crate) async fn set_attributes(
@@ -62,6 +65,7 @@ impl FileSystem {
             (changes.size, changes.modification_time) = (None, Some(TimeChange::Now));
         }
         let (user, changes_size) = (caller.get_user(), changes.size.is_some());
+        let grants_privileges = changes.mode.is_some_and(has_set_id);
         let extent = changes.size.map(|size| ChangeExtent::Truncate { size });
         let change = Box::pin(async {
             match open_file {
@@ -69,10 +73,13 @@ impl FileSystem {
                 None => self.client.set_attributes(&user, file, changes, false).await,
             }
         });
-        let result = match extent {
+        let mut result = match extent {
             Some(extent) => inode.run_change(extent, change).await,
             None => change.await,
         };
+        if result.is_ok() && grants_privileges {
+            result = Box::pin(self.announce_privileges(&user, file)).await.and(result);
+        }
         if result.is_err() && changes_size {
             request.record_unknown_size();
         }

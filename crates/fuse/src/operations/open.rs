@@ -92,6 +92,10 @@ impl FileSystem {
         // With a handle, a request can wait for an own call while its caller holds a directory's lock.
         secret_directory.wait_for_opening().await;
         let inode = self.acquire_inode(file.get_id());
+        if is_writable(flags) && caller.uid != 0 {
+            // This spares the first write a request to the metadata service.
+            self.query_privileges(caller, &file, &inode).await?;
+        }
         let handle = self.insert_file(caller, file, flags)?;
         let pending_open = PendingOpen(self, handle);
         inode.wait_until_current().await?;
@@ -113,14 +117,14 @@ impl FileSystem {
         let _reference = self.context.connection.secret_directory.add_reference(caller.get_thread());
         let user = &caller.get_user();
         let access = if is_writable(flags) { AccessMode::ReadWrite } else { AccessMode::Read };
-        let (file, attributes) = loop {
+        let ((file, attributes), is_new) = loop {
             match self.client.create_file(user, parent, name, mode, None, access).await {
                 // Another mount created the name after the kernel's lookup.
                 Err(Error::File(FileError::AlreadyExists)) if flags.0 & libc::O_EXCL == 0 => {}
-                result => break result.map_err(to_errno)?,
+                result => break (result.map_err(to_errno)?, true),
             }
             match self.open_existing_entry(user, parent, name, flags, clears_privileges).await {
-                Ok(Some(opened)) => break opened,
+                Ok(Some(opened)) => break (opened, false),
                 // The kernel repeats the lookup, and handles a link, a directory or a special file itself.
                 Ok(None) => return Err(Errno::ESTALE),
                 Err(Error::File(FileError::NotFound | FileError::StaleHandle)) => {}
@@ -129,6 +133,9 @@ impl FileSystem {
         };
         self.inodes.lock().record_attributes(&attributes);
         let (inode, reply) = (self.acquire_inode(attributes.file), to_fuse_attributes(&attributes));
+        if is_new && !caller.is_resent {
+            inode.unprivileged_generation.lock().get_or_insert(file.get_generation());
+        }
         inode.record_creation(caller.thread_id, attributes);
         let handle = self.insert_file(caller, file, flags)?;
         Ok((reply, NewHandle { handle, keeps_pages: inode.has_leased_pages() }))
@@ -176,7 +183,6 @@ impl FileSystem {
         if access_mode != OpenAccMode::O_WRONLY {
             self.store.get_header().readable_handle_count.fetch_add(1, Ordering::SeqCst);
         }
-        let (transfers, has_checked_capabilities) = Default::default();
         let position = Arc::new(RingPosition::new(self.store.clone(), value.handle));
         let secret_directory =
             Some(self.context.connection.secret_directory.add_reference(Thread(thread_id))).into();
@@ -186,10 +192,9 @@ impl FileSystem {
             inode,
             access_mode,
             usage,
-            transfers,
+            transfers: Default::default(),
             aborted_write: Default::default(),
             position,
-            has_checked_capabilities,
         };
         let open_file = Arc::new(open_file);
         if access_mode == OpenAccMode::O_RDWR {

@@ -124,6 +124,9 @@ impl OpenFile {
             None if thread.has_exited() => (None, false),
             None => return OffsetSource::UninspectableCaller,
         };
+        if transfer.direction == Direction::Read {
+            self.inode.record_asynchronous_read();
+        }
         if let Some(rings) = rings {
             let is_from_ring = |entry: &RingEntry| {
                 let needs_worker = || {

@@ -50,6 +50,7 @@ impl FileSystem {
         for (file, leases) in page_leases {
             let inode = self.acquire_inode(file);
             tokio::spawn(async move {
+                inode.clone().run_queued_update().await;
                 inode.answer_recovered_leases().await;
                 drop(leases);
             });

@@ -351,3 +351,11 @@ fn writers_on_many_mounts_inflate_and_see_each_others_records() {
         assert_eq!(read_with_sendfile(file, 0, MIB), expected);
     }
 }
+
+#[test]
+fn explicit_offset_at_the_inflated_size_is_too_large() {
+    let directory = SharedDirectory::create();
+    let file = open_file(&directory.get_path(0, "file"));
+    assert_eq!(get_errno(file.write_at(b"data", (0x4aaa << 48) - 1)), libc::EFBIG);
+    assert_eq!(read_content(&file), b"");
+}

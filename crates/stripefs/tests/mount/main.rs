@@ -21,6 +21,7 @@ mod inherited_files;
 mod locks;
 mod mapped_end;
 mod mappings;
+mod moved_directories;
 mod outage;
 mod own_calls;
 mod page_reads;

@@ -124,3 +124,26 @@ fn unlink_in_the_root_directory_returns_beside_a_seek_that_needs_a_refresh() {
         unlink.handle.join().unwrap().unwrap();
     });
 }
+
+#[test]
+fn replacement_with_many_open_files_starts_few_threads_and_restores_every_size() {
+    const FILE_COUNT: usize = 600;
+    run_with_mounts(1, "defaults", |cluster| {
+        let files = std::sync::Mutex::new(Vec::new());
+        run_in_parallel(20, |rank| {
+            for index in (rank..FILE_COUNT).step_by(20) {
+                let file = cluster.open_file(0, &index.to_string());
+                files.lock().unwrap().push(file);
+            }
+        });
+        let files = files.into_inner().unwrap();
+        inject_fault(cluster, KILL);
+        let threads = format!("/proc/{}/task", cluster.get_worker_id(MOUNT).unwrap());
+        for mut file in &files {
+            assert_eq!(file.seek(SeekFrom::End(0)).unwrap(), 0);
+        }
+        // An idle blocking thread exits after 10 s.
+        let thread_count = fs::read_dir(threads).unwrap().count();
+        assert!(thread_count < FILE_COUNT / 2, "the worker has {thread_count} threads");
+    });
+}

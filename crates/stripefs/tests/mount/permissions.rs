@@ -18,6 +18,8 @@ use crate::threads::run_as_user;
 const OWNER: u32 = 5001;
 const STRANGER: u32 = 5002;
 const GROUP: u32 = 6000;
+/// Revision 2 of the format, with `CAP_CHOWN` permitted.
+const CAPABILITIES: [u8; 20] = [0, 0, 0, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 
 fn set_mode(path: impl AsRef<Path>, mode: u32) {
     fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
@@ -78,8 +80,6 @@ fn supplementary_group_grants_access() {
 
 #[test]
 fn unprivileged_change_of_content_clears_set_id_bits_and_capabilities() {
-    /// Revision 2 of the format, with `CAP_CHOWN` permitted.
-    const CAPABILITIES: [u8; 20] = [0, 0, 0, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
     let directory = SharedDirectory::create_as_root();
     let [local, remote] = make_public(&directory);
     let path = local.join("program");
@@ -120,4 +120,28 @@ fn user_without_credential_restores_only_readable_files() {
             assert_eq!(residency == Residency::Released, !is_readable);
         }
     });
+}
+
+#[test]
+fn write_clears_privileges_of_a_file_without_execute_bits_and_those_granted_after_its_open() {
+    let directory = SharedDirectory::create_as_root();
+    let mounts = make_public(&directory);
+    let file = run_as_user(OWNER, &[], &mounts[0], || File::create("program").unwrap());
+    let write_file = || run_as_user(OWNER, &[], &mounts[0], || file.write_all_at(b"code", 0).unwrap());
+    write_file();
+    for path in mounts.iter().map(|mount| mount.join("program")) {
+        rustix::fs::setxattr(&path, "security.capability", &CAPABILITIES, XattrFlags::empty()).unwrap();
+        write_file();
+        assert_eq!(
+            get_errno(rustix::fs::getxattr(&path, "security.capability", &mut [0; 64])),
+            libc::ENODATA
+        );
+
+        let modification_time = fs::metadata(&path).unwrap().modified().unwrap();
+        set_mode(&path, 0o4640);
+        let metadata = fs::metadata(&path).unwrap();
+        assert_eq!((metadata.mode() & 0o7777, metadata.modified().unwrap()), (0o4640, modification_time));
+        write_file();
+        assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, 0o640);
+    }
 }

@@ -165,6 +165,8 @@ pub(super) struct CacheState {
     /// When each page read began that awaits its reply.
     page_read_times: Vec<Instant>,
     update: Option<Update>,
+    /// No step begins until `update_queue` clears this.
+    pub(super) is_update_queued: bool,
     writes: Vec<(u64, Write)>,
     write_count: u64,
     lock_holders: Vec<LockHolder>,
@@ -208,6 +210,7 @@ impl CacheState {
             answered_size_change: None,
             page_read_times: Vec::new(),
             update: None,
+            is_update_queued: false,
             writes: Vec::new(),
             write_count: 0,
             lock_holders: Vec::new(),
@@ -264,6 +267,10 @@ impl CacheState {
 
     pub(super) fn has_pages(&self) -> bool {
         self.users.has_pages
+    }
+
+    pub(super) fn record_asynchronous_read(&mut self) {
+        self.users.has_asynchronous_reads = true;
     }
 
     pub(super) fn get_version(&self) -> Version {
@@ -329,12 +336,12 @@ impl CacheState {
 
     /// Returns whether to raise the size to [`INFLATED_SIZE`] now that other mounts no longer wait for this one.
     /// Reads then send a request, which waits for the cluster. An append's position would show that size,
-    /// which is better only than a false end of file for a program that is known to read pages.
+    /// which is better only than a false end of file for a program that is known to read pages or asynchronously.
     pub(super) fn begin_unleased_period(&mut self, is_readable: bool, now: Instant) -> bool {
         let is_seeking =
             self.unapplied_reply.is_some_and(|reply| reply.kind == ReplyKind::Seek && now < reply.deadline);
         let inflates = (is_readable || self.users.has_readers())
-            && (self.has_pages() || !self.users.has_appenders())
+            && (self.has_pages() || self.users.has_asynchronous_reads || !self.users.has_appenders())
             && !self.is_inflated
             && self.lock_holders.iter().all(|holder| *holder == LockHolder::Other)
             && !self.may_size_change_wait_for_page(now)

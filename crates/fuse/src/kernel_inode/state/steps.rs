@@ -1,8 +1,11 @@
 //! Chooses the steps of an update, and records their results.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::{Bounds, CacheState, LOCK_TIMEOUT, LockHolder, PARK_TIMEOUT, Permissions, ReplyKind, Version};
+
+/// The end of the wait in the queue changes the state, so this is only an upper bound.
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
@@ -108,6 +111,9 @@ impl CacheState {
         self.probes = self.probes.filter(|(_, expiry)| *expiry > now);
         if !self.has_steps() {
             return None;
+        }
+        if self.is_update_queued {
+            return Some(Step::Wait(now + QUEUE_POLL_INTERVAL));
         }
         let idle_wait = Step::Wait(now + LOCK_TIMEOUT);
         if self.is_frozen {

@@ -346,3 +346,11 @@ fn forced_reply_does_not_replace_the_query_that_restores_a_lost_lease() {
     assert_eq!(driver.run_steps(), [Step::Query]);
     assert!(driver.state.has_lease());
 }
+
+#[test]
+fn lost_lease_inflates_the_size_of_an_appended_file_once_it_has_had_an_asynchronous_read() {
+    let mut driver = Driver::open(HandleUse::Append, 4);
+    assert!(!driver.state.begin_unleased_period(true, driver.now));
+    driver.state.record_asynchronous_read();
+    assert!(driver.state.begin_unleased_period(true, driver.now));
+}

@@ -55,6 +55,7 @@ impl CacheState {
         {
             self.record_applied_reply();
         }
+        self.is_update_queued = false;
         self.write_count += 1;
         let start_version = self.requested_version;
         let write = Write {

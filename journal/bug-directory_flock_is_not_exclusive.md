@@ -1,0 +1,9 @@
+# `flock` on a directory is local to a mount (open)
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** Two mounts held an exclusive lock on one directory.
+
+**Cause.** The kernel sends no request. In Linux 6.12, `fuse_dir_operations` (`fs/fuse/dir.c:2201`) has neither `flock` nor `lock`, so `flock(2)` calls `locks_lock_file_wait` (`fs/locks.c:2176-2181`).
+
+**Why no fix is possible.** A mount could hold a local lock on behalf of another one, but it learns of a lock only by polling `/proc/locks`, after the call has returned. Holding such a lock whenever another mount has the directory open would block callers although nobody has a lock. Programs must lock a regular file.

@@ -1,0 +1,13 @@
+# With many open files, the supervisor killed worker after worker
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** After one SIGHUP with 10,000 open files, calls took up to 34 s, and about ten workers were killed in 45 s.
+
+**Cause.** A new worker began the update of every open file at once, each with several requests and threads. That delayed its heartbeat past 0.8 s, and the next worker started again. The loss of all leases did the same.
+
+**Fix.** Such updates wait in a queue, and 16 run at once. A file leaves the queue when a call needs it. One that waits for 250 ms gets an inflated size, as without a lease, so that no read finds an old end.
+
+**Test.** `own_calls::replacement_with_many_open_files_starts_few_threads_and_restores_every_size`.
+
+**Cost.** A queued file has no lease for longer. Another mount's first change of it can wait for the expiry of the old lease.
