@@ -86,15 +86,18 @@ impl TransferHistory {
     }
 
     /// Returns the main thread of the process of `thread`.
-    fn record_thread(&self, thread: Thread) -> Option<Thread> {
-        if let Some((_, main_thread)) = self.0.lock().threads.iter().find(|(id, _)| *id == thread.0) {
-            return *main_thread;
-        }
-        let main_thread = thread.find_main_thread();
+    fn find_main_thread(&self, thread: Thread) -> Option<Thread> {
+        let known_thread = self.0.lock().threads.iter().find(|(id, _)| *id == thread.0).copied();
+        known_thread.map_or_else(|| thread.find_main_thread(), |(_, main_thread)| main_thread)
+    }
+
+    /// Must follow the inspection, so that the thread's concurrent requests are inspected too.
+    fn record_thread(&self, thread: Thread, main_thread: Option<Thread>) {
         let mut state = self.0.lock();
-        state.threads.truncate(MAX_THREAD_COUNT - 1);
-        state.threads.insert(0, (thread.0, main_thread));
-        main_thread
+        if state.threads.iter().all(|(id, _)| *id != thread.0) {
+            state.threads.truncate(MAX_THREAD_COUNT - 1);
+            state.threads.insert(0, (thread.0, main_thread));
+        }
     }
 
     fn record_transfer(&self, range: Range<u64>, is_inspected: bool) {
@@ -226,11 +229,13 @@ impl FileSystem {
         let thread = caller.get_thread();
         let mut location = Location { offset: transfer.offset, is_inspected: false, advance: None };
         let suspicion = open_file.transfers.find_suspicion(thread, transfer.offset);
-        if let Some(main_thread) = open_file.transfers.record_thread(thread) {
+        let main_thread = open_file.transfers.find_main_thread(thread);
+        if let Some(main_thread) = main_thread {
             caller.set_process(main_thread);
         }
         let Some(suspicion) = suspicion else { return Ok(location) };
         let source = Box::pin(open_file.find_offset_source(caller, transfer)).await;
+        open_file.transfers.record_thread(thread, main_thread);
         location.is_inspected =
             !matches!(source, OffsetSource::UnreadableEntry | OffsetSource::UninspectableCaller);
         let (has_used_position, has_only_explicit_offsets, is_unverified) = {
@@ -316,7 +321,7 @@ mod tests {
         let history = TransferHistory::default();
         let transfer = |thread_id, range: Range<u64>| {
             let suspicion = history.find_suspicion(Thread(thread_id), range.start);
-            history.record_thread(Thread(thread_id));
+            history.record_thread(Thread(thread_id), None);
             history.record_transfer(range, suspicion.is_some());
             suspicion
         };
