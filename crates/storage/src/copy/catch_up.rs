@@ -195,6 +195,10 @@ impl Copier<'_> {
     async fn continue_pass(&mut self) -> Result<bool, StorageError> {
         let runtime = &self.target.node.runtime;
         let deadline = runtime.get_boot_time() + self.call.duration;
+        // An earlier call's limit must not delay a destination that now replaces a lost copy.
+        if self.call.bandwidth_limit.is_none() {
+            self.pass.bucket = TokenBucket::default();
+        }
         while let Some(source) = self.find_next_source() {
             let delay = self.pass.bucket.get_ready_time().min(deadline) - runtime.get_boot_time();
             if !delay.is_zero() {

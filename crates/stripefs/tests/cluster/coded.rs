@@ -425,3 +425,17 @@ fn overwrites_of_several_times_the_capacity_reuse_the_space_of_freed_fragments()
     cluster.wait_for_storage_ratio(1.5);
     cluster.assert_stored_content("file", &expected);
 }
+
+#[test]
+fn wait_ends_although_a_limited_move_still_names_a_removed_source() {
+    let cluster = TestCluster::start(8, 2);
+    let expected = cluster.create_striped_file("file", &format!("{SINGLE_PARITY} -o 0-3"), FILE_SIZE);
+    cluster.run_command("migrate --detach -o 4-7 -W 64K mnt/0/file");
+    wait_until("all shards move", || {
+        cluster.list_shards("file").iter().all(|shard| shard["state"] == "moving")
+    });
+    cluster.destroy_servers(&[0]);
+    cluster.run_command("server remove --force 0");
+    cluster.run_command("wait --timeout 40");
+    cluster.assert_stored_content("file", &expected);
+}

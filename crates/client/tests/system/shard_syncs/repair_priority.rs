@@ -177,3 +177,18 @@ async fn a_shared_failure_domain_is_reported_until_the_fragments_have_left_it() 
     setup.destroy_servers(&[0, 1]).await;
     file.assert_content().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_destination_that_replaces_a_lost_copy_forgets_the_limit_of_its_migration() {
+    let setup = Setup::start(3).await;
+    let file = setup.create_named_file("/file", Coding::Disabled, Placement::default()).await;
+    setup.start_migration(&file, Placement::default(), Some(1)).await;
+    sleep_seconds(2).await;
+    let Ok(StripingReport::File { objects, .. }) = setup.client.get_striping(file.file.get_id()).await else {
+        panic!("the file has no layout")
+    };
+    let start_time = Instant::now();
+    setup.destroy_servers(&[objects[0].replicas[0].server.0 as usize]).await;
+    setup.wait_until_redundant().await;
+    assert!(start_time.elapsed() < Duration::from_secs(10), "{:?}", start_time.elapsed());
+}

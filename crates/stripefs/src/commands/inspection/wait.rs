@@ -7,7 +7,7 @@ use clap::Args;
 use stripefs_cli_common::connection::ClusterSelector;
 use stripefs_node::monitoring::health::{FAILURE_DOMAIN_SHARED, TOO_FEW_FAILURE_DOMAINS, list_health_checks};
 use stripefs_node::monitoring::servers::is_server_needed;
-use stripefs_protocol::metadata::{ClusterStatus, ServerStatus};
+use stripefs_protocol::metadata::{ClusterStatus, ServerState, ServerStatus};
 use stripefs_terminal::output::{escape_text, print_diagnostic, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -33,7 +33,9 @@ fn describe_missing_node(status: &ClusterStatus) -> Option<String> {
         (!replica.is_reachable || !has_caught_up)
             .then(|| format!("the metadata replica at {} is {state}", replica.address))
     });
-    let server = status.servers.iter().find(|server| !server.is_up && is_server_needed(server));
+    // A removed server never returns. What it held counts as degraded until that is rebuilt.
+    let mut members = status.servers.iter().filter(|server| server.state != ServerState::Removed);
+    let server = members.find(|server| !server.is_up && is_server_needed(server));
     let server = server.map(|server| format!("storage server {} is down", escape_text(&server.name)));
     // The servers of a new cluster are unknown until they register.
     let domains = list_health_checks(status).into_iter().find(|check| check.code == TOO_FEW_FAILURE_DOMAINS);
