@@ -30,7 +30,7 @@ use stripefs_protocol::metadata::{
 };
 
 /// Changes with the encoding of any type in a value.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 4;
 const IDENTITY_PREFIX: &str = "system.stripefs.identity.";
 const STRIPING_PREFIX: &str = "system.stripefs.striping.";
 const ARCHIVE_PREFIX: &str = "system.stripefs.archive.";
