@@ -11,6 +11,7 @@ hundreds of blocked threads.
 changes, syncs, unlocks, releases and recalls wait for the pages in their range. A long range is divided among up to eight threads. So dropping pages
 no longer depends on the cluster.
 
+A write-back that is already running when the lease ends gets the same treatment after 50 ms, because its pages stay readable until its reply.
 A write-back in bulk before the invalidation was rejected, because it does not advance in an outage.
 
 **Test.** `mappings::dirty_pages_are_dropped_in_an_outage_and_stored_by_the_next_worker`.

@@ -9,6 +9,8 @@
 **Fix.** An `open` sets `FOPEN_KEEP_CACHE` once the file has pages under the current lease. Invalidations use [deferred
 write-backs](bug-dirty_mapping_misses_remote_write.md), also that of an `mmap`, which the mount recognizes by its serial requests.
 
+From Linux 6.16 on, an unlock keeps the pages: the mount opens the file itself and calls `sync_file_range`.
+
 **Test.** `mappings::open_keeps_the_pages_of_a_mapping`.
 
-**Cost.** None.
+**Cost.** Each unlock or shared lock of a mapped file makes one call of the mount on itself.

@@ -27,52 +27,61 @@ impl Persistent for DeferredPage {
     const KIND: RecordKind = RecordKind::DeferredPage;
 }
 
-/// One file's pages. Each has at most one entry, because its next read or write-back waits for that.
+struct Entry {
+    serial_number: u64,
+    record: Record<DeferredPage>,
+    /// Otherwise its write-back had begun before the reply, and still stores it.
+    is_queued: bool,
+}
+
+/// One file's pages, by offset. Each has at most one entry, because its next read or write-back waits for that.
 #[derive(Default)]
 pub(super) struct DeferredPages {
-    /// The serial number and the record of each page, by offset.
-    entries: BTreeMap<u64, (u64, Record<DeferredPage>)>,
+    entries: BTreeMap<u64, Entry>,
     /// Offsets in the order of their arrival. Some are stored already.
     queue: VecDeque<u64>,
     last_serial_number: u64,
 }
 
 impl DeferredPages {
-    pub(super) fn insert_page(&mut self, offset: u64, record: Record<DeferredPage>) {
+    pub(super) fn insert_page(&mut self, offset: u64, record: Record<DeferredPage>, is_queued: bool) {
         self.last_serial_number += 1;
-        self.entries.insert(offset, (self.last_serial_number, record));
-        self.queue.push_back(offset);
+        self.entries.insert(offset, Entry { serial_number: self.last_serial_number, record, is_queued });
+        self.queue.extend(is_queued.then_some(offset));
     }
 
     pub(super) fn get_last_serial_number(&self) -> u64 {
         self.last_serial_number
     }
 
-    /// Returns the offset and the serial number of each page that overlaps `range`.
-    fn list_pages(&self, range: &Range<u64>) -> impl Iterator<Item = (u64, u64)> {
+    /// Returns each page that overlaps `range`, with its offset.
+    fn list_pages(&self, range: &Range<u64>) -> impl Iterator<Item = (u64, &Entry)> {
         let start = range.start - range.start % rustix::param::page_size() as u64;
-        self.entries.range(start..range.end.max(start)).map(|(offset, (number, _))| (*offset, *number))
+        self.entries.range(start..range.end.max(start)).map(|(offset, entry)| (*offset, entry))
     }
 
     pub(super) fn has_page(&self, range: &Range<u64>, max_serial_number: u64) -> bool {
-        self.list_pages(range).any(|(_, number)| number <= max_serial_number)
+        self.list_pages(range).any(|(_, entry)| entry.serial_number <= max_serial_number)
     }
 
     /// Returns the offsets and the data to store next: the shortest of `awaited_ranges`, and the oldest pages.
     pub(super) fn read_next_round(&mut self, awaited_ranges: &mut [Range<u64>]) -> Vec<(u64, Vec<u8>)> {
         awaited_ranges.sort_unstable_by_key(|range| range.end.saturating_sub(range.start));
-        let awaited_pages = awaited_ranges.iter().flat_map(|range| self.list_pages(range));
+        let awaited_pages = awaited_ranges
+            .iter()
+            .flat_map(|range| self.list_pages(range))
+            .filter(|(_, entry)| entry.is_queued);
         let mut offsets = Vec::from_iter(awaited_pages.map(|(offset, _)| offset).take(ROUND_PAGE_COUNT / 2));
         while offsets.len() < ROUND_PAGE_COUNT
             && let Some(offset) = self.queue.pop_front()
         {
-            offsets.extend(self.entries.contains_key(&offset).then_some(offset));
+            offsets.extend(self.entries.get(&offset).is_some_and(|entry| entry.is_queued).then_some(offset));
         }
         offsets.sort_unstable();
         offsets.dedup();
         let mut batches: Vec<(u64, Vec<u8>)> = Vec::new();
         for offset in offsets {
-            let page = self.entries[&offset].1.read().data;
+            let page = self.entries[&offset].record.read().data;
             match batches.last_mut() {
                 Some((start, data))
                     if *start + data.len() as u64 == offset

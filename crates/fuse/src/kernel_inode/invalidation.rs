@@ -16,7 +16,7 @@ use super::state::{INFLATED_SIZE, PARK_TIMEOUT};
 /// Well below the time for which other mounts wait past the end of a lease.
 const LOST_LEASE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A sweep continues after pages that stay locked for this long.
-const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(50);
+pub(super) const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(50);
 /// The kernel handles one page at a time, so a long range is divided among up to this many threads.
 const MAX_PART_COUNT: u64 = 8;
 const MIN_PART_SIZE: u64 = 4 << 20;
@@ -130,9 +130,7 @@ impl KernelInode {
         tokio::time::sleep(LOCKED_PAGE_TIMEOUT).await;
         let end = {
             let pages = self.pages.lock();
-            let is_blocked = |range: &&Range<u64>| !intersect_ranges(range, &locked_range).is_empty();
-            let end = pages.swept_ranges.iter().filter(is_blocked).map(|range| range.end).max();
-            end.filter(|_| pages.locked_ranges.contains(&locked_range))
+            pages.find_sweep_end(&locked_range).filter(|_| pages.locked_ranges.contains(&locked_range))
         };
         if let Some(end) = end {
             self.sweep_range(locked_range.end..end).await;
@@ -186,6 +184,7 @@ impl KernelInode {
         };
         let sweeps = Vec::from_iter(parts.into_iter().map(sweep_part));
         drop(whole_range);
+        self.pages.lock().write_backs.sweep_start.notify_waiters();
         join_all(sweeps).await;
     }
 

@@ -87,7 +87,7 @@ pub(crate) fn restore_pages(
     }
     for (record, (file, offset)) in store.take_record_prefixes::<DeferredPage, (FileId, u64)>()? {
         if let Some(inode) = inodes.get(&file) {
-            inode.pages.lock().write_backs.deferred_pages.insert_page(offset, record);
+            inode.pages.lock().write_backs.deferred_pages.insert_page(offset, record, true);
         }
     }
     Ok(())

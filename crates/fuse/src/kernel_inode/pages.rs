@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use stripefs_client::{Bytes, File, FileId, PageLeaseLevel};
+use stripefs_layout::intersect_ranges;
 
 use super::page_copies::PageCopies;
 use super::page_recovery::PersistentPageState;
@@ -63,6 +64,12 @@ impl Pages {
 
     pub(super) fn get_lease_level(&self) -> PageLeaseLevel {
         if self.has_writable_mapping() { PageLeaseLevel::WritablePages } else { PageLeaseLevel::Pages }
+    }
+
+    /// Returns the end of the sweep that has yet to drop a part of `range`.
+    pub(super) fn find_sweep_end(&self, range: &Range<u64>) -> Option<u64> {
+        let sweeps = self.swept_ranges.iter().filter(|swept| !intersect_ranges(swept, range).is_empty());
+        sweeps.map(|swept| swept.end).max()
     }
 
     pub(super) fn has_long_invalidation(&self, offset: u64) -> bool {

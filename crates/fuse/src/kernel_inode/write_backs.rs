@@ -7,11 +7,14 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use stripefs_client::{Attributes, Bytes, Error, File};
 use stripefs_protocol::page_lease::WHOLE_FILE;
+use tokio::sync::Notify;
 
 use super::deferred_pages::{DeferredPage, DeferredPages};
+use super::invalidation::LOCKED_PAGE_TIMEOUT;
 use super::page_copies::list_changes;
 use super::{KernelInode, Result};
 use crate::convert::to_errno;
@@ -36,6 +39,7 @@ pub(super) struct WriteBacks {
     has_task: bool,
     /// The offset and the reply time of the last write-back, if it had one page and no sync has followed it.
     last_single_page: Option<(u64, Instant)>,
+    pub(super) sweep_start: Arc<Notify>,
     started_count: u64,
     running_count: usize,
 }
@@ -66,11 +70,62 @@ impl KernelInode {
         if is_single_page && self.defer_page(range.clone(), &data) {
             return Ok(());
         }
-        let _locked_range = self.lock_range(range.clone());
-        self.wait_for_deferred_pages(range).await;
-        let result = self.store_pages(offset, data).await;
+        if self.pages.lock().write_backs.deferred_pages.has_page(&range, u64::MAX) {
+            let _locked_range = self.lock_range(range.clone());
+            self.wait_for_deferred_pages(range.clone()).await;
+        }
+        let (inode, pages) = (self.clone(), data.clone());
+        let mut store = async move { inode.store_pages(offset, pages).await }.boxed();
+        let result = tokio::select! {
+            biased;
+            result = &mut store => result,
+            () = self.wait_for_blocked_sweep(&range) => {
+                self.defer_running_store(range, &data, store);
+                Ok(())
+            }
+        };
         self.pages.lock().write_backs.last_single_page = is_single_page.then(|| (offset, Instant::now()));
         result
+    }
+
+    async fn wait_for_blocked_sweep(&self, range: &Range<u64>) {
+        let sweep_start = self.pages.lock().write_backs.sweep_start.clone();
+        loop {
+            let next_sweep = sweep_start.notified();
+            if self.pages.lock().find_sweep_end(range).is_some() {
+                return tokio::time::sleep(LOCKED_PAGE_TIMEOUT).await;
+            }
+            next_sweep.await;
+        }
+    }
+
+    /// Lets a write-back have its reply while `store` continues. Until then its pages stay readable, without a lease.
+    fn defer_running_store(
+        self: &Arc<Self>,
+        range: Range<u64>,
+        data: &Bytes,
+        store: BoxFuture<'static, Result<()>>,
+    ) {
+        let page_size = rustix::param::page_size();
+        for (offset, page) in range.clone().step_by(page_size).zip(data.chunks(page_size)) {
+            let record = self.context.store.insert(&DeferredPage {
+                file: self.file,
+                offset,
+                data: data.slice_ref(page),
+            });
+            self.pages.lock().write_backs.deferred_pages.insert_page(offset, record, false);
+        }
+        let inode = self.clone();
+        tokio::spawn(async move {
+            // The handles report a failure.
+            _ = store.await;
+            inode.remove_deferred_pages(range);
+        });
+    }
+
+    fn remove_deferred_pages(&self, range: Range<u64>) {
+        self.pages.lock().write_backs.deferred_pages.remove_pages(range);
+        self.state_change.notify_waiters();
     }
 
     /// Returns false unless the page belongs to a long invalidation.
@@ -86,7 +141,7 @@ impl KernelInode {
         }
         let record = self.context.store.insert(&DeferredPage { file: self.file, offset, data: data.clone() });
         let mut pages = self.pages.lock();
-        pages.write_backs.deferred_pages.insert_page(offset, record);
+        pages.write_backs.deferred_pages.insert_page(offset, record, true);
         pages.write_backs.last_single_page = Some((offset, Instant::now()));
         self.start_deferred_stores(&mut pages.write_backs);
         true
@@ -118,8 +173,7 @@ impl KernelInode {
                 let range = offset..offset + data.len() as u64;
                 // The handles report a failure.
                 _ = inode.store_pages(offset, data.into()).await;
-                inode.pages.lock().write_backs.deferred_pages.remove_pages(range);
-                inode.state_change.notify_waiters();
+                inode.remove_deferred_pages(range);
             };
             let round = stream::iter(batches).for_each_concurrent(MAX_CONCURRENT_BATCH_COUNT, store_batch);
             client.open_journal(call_id, false).record_call(round).boxed().await;
