@@ -22,4 +22,5 @@ refuse.
 **Test.** `mappings::read_into_a_mapping_survives_the_invalidation_of_another_mmap`, `mappings::open_keeps_the_pages_of_a_mapping`,
 `page_leases::a_new_epoch_recalls_no_page_that_nobody_has_changed`.
 
-**Cost.** While any file of a mount is mapped through `O_RDWR`, each direct read parses its caller's `/proc/PID/maps`.
+**Cost.** While any file of a mount is mapped through `O_RDWR`, direct reads parse their caller's `/proc/PID/maps`. On an overloaded machine that raised a
+cached read from 0.04 to 1.15 ms, so the result is kept for 100 ms or until the next page read or write-back.

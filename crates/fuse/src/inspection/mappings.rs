@@ -1,14 +1,35 @@
 //! Finds the parts of a read's buffer that are shared mappings of a mount's files.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use stripefs_layout::intersect_ranges;
 
 use super::buffers::{Buffer, read_vector};
 use super::system_call::SystemCall;
 use super::{Device, SLEEP_TIMEOUT, Thread, Transfer, get_identity, run_blocking};
+
+/// Bounds the cache's size, and the time in which a thread ID must not be reused.
+const CACHE_LIFETIME: Duration = Duration::from_millis(100);
+
+/// The shared mappings of threads. Each `mmap` drops its file's pages, so they stay complete until a page is filled.
+struct MappingCache {
+    fill_number: u64,
+    creation_time: Instant,
+    mappings: BTreeMap<u32, Vec<Range<u64>>>,
+}
+
+static MAPPING_CACHE: Mutex<Option<MappingCache>> = Mutex::new(None);
+
+fn access_cache<T>(fill_number: u64, access: impl FnOnce(&mut BTreeMap<u32, Vec<Range<u64>>>) -> T) -> T {
+    let mut cache = MAPPING_CACHE.lock();
+    cache.take_if(|cache| cache.fill_number != fill_number || cache.creation_time.elapsed() > CACHE_LIFETIME);
+    let create_cache =
+        || MappingCache { fill_number, creation_time: Instant::now(), mappings: BTreeMap::new() };
+    access(&mut cache.get_or_insert_with(create_cache).mappings)
+}
 
 /// The arguments of a synchronous read.
 #[derive(Debug, PartialEq, Eq)]
@@ -37,7 +58,7 @@ impl ReadArguments {
     }
 }
 
-/// Returns the addresses of a line of `/proc/PID/maps`, and its device if the mapping is shared and writable.
+/// Returns the addresses of a line of `/proc/PID/maps`, and its device if the mapping is shared.
 fn parse_mapping(line: &[u8]) -> Option<(Range<u64>, Option<Device>)> {
     let mut fields = line.split(|byte| *byte == b' ').map(|field| str::from_utf8(field).ok());
     let parse_pair = |field: &str, separator| {
@@ -45,29 +66,40 @@ fn parse_mapping(line: &[u8]) -> Option<(Range<u64>, Option<Device>)> {
         u64::from_str_radix(first, 16).ok().zip(u64::from_str_radix(second, 16).ok())
     };
     let (start, end) = parse_pair(fields.next()??, '-')?;
-    let is_shared_writable = matches!(fields.next()??.as_bytes(), [_, b'w', _, b's']);
+    let is_shared = fields.next()??.ends_with('s');
     let (major, minor) = parse_pair(fields.nth(1)??, ':')?;
-    Some((start..end, is_shared_writable.then_some((major as u32, minor as u32))))
+    Some((start..end, is_shared.then_some((major as u32, minor as u32))))
 }
 
 impl Thread {
     /// Returns the address of each part of the reply to `transfer` that goes to a shared mapping of a file on `device`,
     /// with its indices in that reply. Returns `None` unless the thread is in a synchronous read of the file.
+    /// `fill_number` changes with each page read of a writable mapping.
     pub(crate) async fn list_mapped_buffers(
         self,
         device: Device,
         transfer: Transfer,
+        fill_number: u64,
     ) -> Option<Vec<(u64, Range<usize>)>> {
+        let cached_mappings = access_cache(fill_number, |cache| cache.get(&self.0).cloned());
+        if cached_mappings.as_ref().is_some_and(Vec::is_empty) {
+            return Some(Vec::new());
+        }
         let SystemCall::Read { descriptor, arguments, .. } = SystemCall::read(self, SLEEP_TIMEOUT).await?
         else {
             return None;
         };
         let ReadArguments { buffer, is_vectored, offset } = arguments?;
+        let addresses = buffer.address..buffer.address.saturating_add(buffer.length);
+        let is_outside = |mapping: &Range<u64>| intersect_ranges(mapping, &addresses).is_empty();
+        if !is_vectored && cached_mappings.is_some_and(|mappings| mappings.iter().all(is_outside)) {
+            return Some(Vec::new());
+        }
         run_blocking(move || {
             let buffers =
                 if is_vectored { read_vector(self, buffer, libc::UIO_MAXIOV as u64)? } else { vec![buffer] };
-            let end = buffers.iter().map(|buffer| buffer.address.saturating_add(buffer.length)).max()?;
-            let mappings = self.list_shared_mappings(device, end)?;
+            let mappings = self.list_shared_mappings(device)?;
+            access_cache(fill_number, |cache| cache.insert(self.0, mappings.clone()));
             if mappings.is_empty()
                 || get_identity(&self.find_path(&format!("fd/{descriptor}"))?).ok()?
                     != (device, transfer.file)
@@ -97,17 +129,10 @@ impl Thread {
         .await
     }
 
-    /// Returns the shared, writable mappings of files on `device` that start below `end_address`. It blocks.
-    fn list_shared_mappings(self, device: Device, end_address: u64) -> Option<Vec<Range<u64>>> {
-        let lines = BufReader::new(File::open(self.find_path("maps")?).ok()?).split(b'\n');
-        let mappings = lines
-            .map_while(|line| parse_mapping(&line.ok()?))
-            .take_while(|(range, _)| range.start < end_address);
-        Some(
-            mappings
-                .filter(|(_, mapped_device)| *mapped_device == Some(device))
-                .map(|(range, _)| range)
-                .collect(),
-        )
+    /// Returns the shared mappings of files on `device`. It blocks.
+    fn list_shared_mappings(self, device: Device) -> Option<Vec<Range<u64>>> {
+        let text = std::fs::read(self.find_path("maps")?).ok()?;
+        let mappings = text.split(|byte| *byte == b'\n').filter_map(parse_mapping);
+        Some(mappings.filter_map(|(range, other)| (other == Some(device)).then_some(range)).collect())
     }
 }

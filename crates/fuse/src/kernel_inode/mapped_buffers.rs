@@ -9,7 +9,7 @@ use std::io;
 use fuser::Errno;
 use stripefs_client::ByteChain;
 
-use super::page_copies::get_copy_count;
+use super::page_copies::{get_copy_count, get_last_serial_number};
 use super::{KernelInode, Result};
 use crate::inspection::{Thread, Transfer};
 
@@ -55,8 +55,12 @@ impl KernelInode {
         }
         let connection = &self.context.connection;
         let transfer = Transfer { length: data.len() as u64, ..transfer };
-        let buffers =
-            Box::pin(caller.list_mapped_buffers(connection.secret_directory.device, transfer)).await;
+        let buffers = Box::pin(caller.list_mapped_buffers(
+            connection.secret_directory.device,
+            transfer,
+            get_last_serial_number(),
+        ))
+        .await;
         let Some(buffers) = buffers.filter(|buffers| !buffers.is_empty()) else { return Ok(()) };
         let data = data.clone().into_bytes();
         let store_all = move || {

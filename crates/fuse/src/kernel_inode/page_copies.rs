@@ -63,6 +63,10 @@ pub(super) struct Eviction {
     serial_number: u64,
 }
 
+pub(super) fn get_last_serial_number() -> u64 {
+    LAST_SERIAL_NUMBER.load(Ordering::Relaxed)
+}
+
 pub(super) fn get_copy_count() -> usize {
     COPY_COUNT.load(Ordering::Relaxed)
 }
@@ -169,7 +173,7 @@ impl PageCopies {
         let start = *self.entries.range(self.eviction_offset..).chain(&self.entries).next()?.0;
         let end = self.entries.range(start..).take(count).last()?.0 + self.page_size as u64;
         self.eviction_offset = end;
-        Some(Eviction { range: start..end, serial_number: LAST_SERIAL_NUMBER.load(Ordering::Relaxed) })
+        Some(Eviction { range: start..end, serial_number: get_last_serial_number() })
     }
 
     /// Keeps the copies of the pages that the kernel has read again.

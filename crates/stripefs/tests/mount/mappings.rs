@@ -205,12 +205,10 @@ fn dirty_pages_are_dropped_in_an_outage_and_stored_by_the_next_worker() {
             let pause = pause_storage_servers(cluster);
             // The requests for half of the pages are already waiting when the invalidation starts.
             // SAFETY: the call has no preconditions.
-            assert_eq!(
-                unsafe {
-                    libc::sync_file_range(file.as_raw_fd(), 0, LENGTH as i64 / 2, libc::SYNC_FILE_RANGE_WRITE)
-                },
-                0
-            );
+            let result = unsafe {
+                libc::sync_file_range(file.as_raw_fd(), 0, LENGTH as i64 / 2, libc::SYNC_FILE_RANGE_WRITE)
+            };
+            assert_eq!(result, 0);
             if kills_first {
                 inject_fault(cluster, LocalCluster::replace_worker);
             }
