@@ -131,6 +131,14 @@ impl Inode {
         self.link_count += 1;
     }
 
+    /// Makes the extra link at `position` the first one.
+    pub fn promote_link(&mut self, transaction: &mut dyn Transaction, position: EntryPosition) {
+        if let Some(previous) = self.first_link.replace(position) {
+            EXTRA_LINKS.put_row(transaction, &(self.file, previous), &());
+        }
+        EXTRA_LINKS.delete_row(transaction, &(self.file, position));
+    }
+
     pub fn remove_link(
         &mut self,
         transaction: &mut dyn Transaction,

@@ -9,7 +9,7 @@ use super::extended_attributes::delete_extended_attributes;
 use super::inode::EntryPosition;
 use super::{Inode, get_inode};
 use crate::failure::{Result, require_condition};
-use crate::state::tables::{INODES, ORPHANS, update_counters};
+use crate::state::tables::{INODES, ORPHAN_PARENTS, ORPHANS, update_counters};
 
 /// Returns the file if it became an orphan.
 pub(crate) fn unlink_file(
@@ -50,6 +50,7 @@ pub(super) fn unlink_entry(
     inode.save_inode(transaction);
     if !has_name {
         ORPHANS.put_row(transaction, &inode.file, &());
+        ORPHAN_PARENTS.put_row(transaction, &inode.file, &position.0);
     }
     Ok((!has_name).then_some(inode.file))
 }
@@ -65,6 +66,7 @@ fn delete_inode(transaction: &mut dyn Transaction, inode: &Inode) -> Result<()> 
 pub(crate) fn delete_orphan(transaction: &mut dyn Transaction, file: FileId, now: Timestamp) -> Result<()> {
     if ORPHANS.get_row(transaction, &file)?.is_some() {
         ORPHANS.delete_row(transaction, &file);
+        ORPHAN_PARENTS.delete_row(transaction, &file);
         let inode = get_inode(transaction, file)?;
         delete_inode(transaction, &inode)?;
         stripefs_controller_state::delete_file(transaction, file, now)?;

@@ -34,11 +34,15 @@ impl Charge {
         view: &dyn View,
         inode: &Inode,
         previous: Option<&Self>,
+        last_parent: Option<FileId>,
         measured_bytes: Option<u64>,
     ) -> Result<Self> {
         let trees = match inode.first_link {
             Some((parent, _)) => list_entry_trees(view, parent)?,
-            None => previous.map(|charge| charge.trees.clone()),
+            None => {
+                let trees = last_parent.map(|parent| list_entry_trees(view, parent)).transpose()?;
+                trees.flatten().or_else(|| previous.map(|charge| charge.trees.clone()))
+            }
         };
         let summary = if inode.is_regular() { get_file_summary(view, inode.file)? } else { None };
         let is_unlinked = inode.link_count == 0;
@@ -102,10 +106,12 @@ impl UsageChanges {
         &mut self,
         transaction: &mut dyn Transaction,
         file: FileId,
+        last_parent: Option<FileId>,
         measured_bytes: Option<u64>,
     ) -> Result<()> {
         let (old, inode) = (CHARGES.get_row(transaction, &file)?, INODES.get_row(transaction, &file)?);
-        let compute_charge = |inode| Charge::compute_charge(transaction, inode, old.as_ref(), measured_bytes);
+        let compute_charge =
+            |inode| Charge::compute_charge(transaction, inode, old.as_ref(), last_parent, measured_bytes);
         let new = inode.as_ref().map(compute_charge).transpose()?;
         if old == new {
             return Ok(());
@@ -168,8 +174,20 @@ pub(super) fn update_measured_charges(
     files: impl IntoIterator<Item = (FileId, Option<u64>)>,
 ) -> Result<bool> {
     let mut changes = UsageChanges::default();
-    files.into_iter().try_for_each(|(file, bytes)| changes.update_charge(transaction, file, bytes))?;
+    files.into_iter().try_for_each(|(file, bytes)| changes.update_charge(transaction, file, None, bytes))?;
     changes.save_usage(transaction)
+}
+
+/// Charges each orphan to the trees of the directory beside it, unless that is deleted.
+pub(super) fn update_orphan_charges(
+    transaction: &mut dyn Transaction,
+    orphans: &[(FileId, FileId)],
+) -> Result<()> {
+    let mut changes = UsageChanges::default();
+    orphans
+        .iter()
+        .try_for_each(|&(file, parent)| changes.update_charge(transaction, file, Some(parent), None))?;
+    changes.save_usage(transaction).map(drop)
 }
 
 /// Records the stored bytes of files. A sealed one with a name keeps the figure of its seal.

@@ -12,4 +12,4 @@ pub(crate) use allowances::{AllowanceTable, UsageSample};
 pub(crate) use charge::{Charge, list_charged_orphans, list_entry_trees, list_subjects, record_measurements};
 pub(crate) use record::{QuotaRecord, build_report, has_limits, set_quota};
 pub(crate) use tracking::charge_changed_files;
-pub(crate) use trees::{check_same_trees, count_entries, list_trees};
+pub(crate) use trees::{check_same_trees, count_entries, count_orphans, list_trees};

@@ -4,12 +4,12 @@ use stripefs_consensus::{Transaction, View};
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::{FileError, QuotaSubject};
 
-use super::charge::update_charges;
+use super::charge::{list_entry_trees, update_charges, update_orphan_charges};
 use super::record::{QuotaRecord, has_limits};
 use crate::failure::{Result, require_condition};
 use crate::namespace::directory::list_entries;
 use crate::namespace::get_inode;
-use crate::state::tables::UNCOUNTED_DIRECTORIES;
+use crate::state::tables::{ORPHAN_PARENTS, UNCOUNTED_DIRECTORIES};
 
 /// Bounds the delay of the commands behind one step of a count.
 const COUNTED_ENTRIES_PER_STEP: usize = 512;
@@ -38,7 +38,11 @@ pub(crate) fn check_same_trees(view: &dyn View, source: FileId, destination: Fil
 
 /// Updates the charges of some entries of the uncounted directories above `after`, which queues their subdirectories.
 /// Returns the next value of `after`, or `None` at the end. It spares each step the rows that earlier ones deleted.
-pub(crate) fn count_entries(transaction: &mut dyn Transaction, mut after: FileId) -> Result<Option<FileId>> {
+pub(crate) fn count_entries(
+    transaction: &mut dyn Transaction,
+    mut after: FileId,
+    promotes_links: bool,
+) -> Result<Option<FileId>> {
     let mut remaining_count = COUNTED_ENTRIES_PER_STEP;
     while remaining_count > 0 {
         let Some((directory, cookie)) =
@@ -47,6 +51,12 @@ pub(crate) fn count_entries(transaction: &mut dyn Transaction, mut after: FileId
             return Ok(None);
         };
         let entries = list_entries(transaction, directory, cookie, remaining_count)?;
+        if promotes_links && list_entry_trees(transaction, directory)?.is_some_and(|trees| !trees.is_empty())
+        {
+            for entry in &entries {
+                promote_charged_link(transaction, entry.file, (directory, entry.cookie))?;
+            }
+        }
         update_charges(transaction, entries.iter().map(|entry| entry.file))?;
         if let Some(last_entry) = entries.get(remaining_count - 1) {
             UNCOUNTED_DIRECTORIES.put_row(transaction, &directory, &last_entry.cookie);
@@ -57,4 +67,26 @@ pub(crate) fn count_entries(transaction: &mut dyn Transaction, mut after: FileId
         remaining_count -= entries.len().max(1);
     }
     Ok(Some(after))
+}
+
+/// The first link decides a charge. If that is outside all trees, the link at `position` in a tree replaces it.
+fn promote_charged_link(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+    position: (FileId, u64),
+) -> Result<()> {
+    let mut inode = get_inode(transaction, file)?;
+    if inode.get_parent() != position.0 && list_trees(transaction, inode.get_parent())?.is_empty() {
+        inode.promote_link(transaction, position);
+        inode.save_inode(transaction);
+    }
+    Ok(())
+}
+
+/// Charges some orphans above `after` to the trees of their last directories, once those are counted. Returns the
+/// next value of `after`, or `None` at the end.
+pub(crate) fn count_orphans(transaction: &mut dyn Transaction, after: FileId) -> Result<Option<FileId>> {
+    let orphans = ORPHAN_PARENTS.scan_rows(transaction, &(), Some(&after), COUNTED_ENTRIES_PER_STEP)?;
+    update_orphan_charges(transaction, &orphans)?;
+    Ok(orphans.get(COUNTED_ENTRIES_PER_STEP - 1).map(|&(file, _)| file))
 }

@@ -83,6 +83,8 @@ impl Conflicts {
             | Change::RecordSilences(_)
             | Change::SetQuota(_)
             | Change::CountQuotaUsage { .. }
+            | Change::CountLinkedFiles { .. }
+            | Change::CountOrphans { .. }
             | Change::RecordStoredBytes(_)
             // An orphan gets no lease.
             | Change::DeleteOrphans(_)

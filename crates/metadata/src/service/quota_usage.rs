@@ -14,9 +14,11 @@ use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 use super::Leader;
 use super::leases::find_named_files;
 use crate::failure::Result;
-use crate::quota::{QuotaRecord, UsageSample, list_charged_orphans, list_entry_trees, list_subjects};
+use crate::quota::{
+    QuotaRecord, UsageSample, has_limits, list_charged_orphans, list_entry_trees, list_subjects,
+};
 use crate::state::Change;
-use crate::state::tables::UNCOUNTED_DIRECTORIES;
+use crate::state::tables::{ORPHAN_PARENTS, UNCOUNTED_DIRECTORIES};
 
 const MEASUREMENT_BATCH_SIZE: usize = 1024;
 /// By then a client has sent a renewal after the end of its allowance, and has the reply.
@@ -198,10 +200,21 @@ impl Leader {
     async fn count_existing_files(&self) -> Result<()> {
         let has_work = |view: &dyn View| Ok(!UNCOUNTED_DIRECTORIES.scan_rows(view, &(), None, 1)?.is_empty());
         while self.read_applied_state(has_work).await? {
-            let mut cursor = Some(FileId::default());
-            while let Some(after) = cursor {
-                cursor = self.commit_change(Change::CountQuotaUsage { after }).await?;
-            }
+            self.commit_count_steps(|after| Change::CountLinkedFiles { after }).await?;
+        }
+        let has_orphans = |view: &dyn View| {
+            Ok(has_limits(view)? && !ORPHAN_PARENTS.scan_rows(view, &(), None, 1)?.is_empty())
+        };
+        if self.read_applied_state(has_orphans).await? {
+            self.commit_count_steps(|after| Change::CountOrphans { after }).await?;
+        }
+        Ok(())
+    }
+
+    async fn commit_count_steps(&self, create_step: fn(FileId) -> Change) -> Result<()> {
+        let mut cursor = Some(FileId::default());
+        while let Some(after) = cursor {
+            cursor = self.commit_change(create_step(after)).await?;
         }
         Ok(())
     }

@@ -93,6 +93,13 @@ pub(crate) enum Change {
     RecordServerCredential(ServerId, String),
     /// Like `Rename`. If that unlinks the file, which nobody has open, its bytes stop being charged at once.
     RenameOverClosedFile(Rename, FileId),
+    /// Replaces `CountQuotaUsage`, which omits a file whose first link is outside all trees.
+    CountLinkedFiles {
+        after: FileId,
+    },
+    CountOrphans {
+        after: FileId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +154,8 @@ impl Change {
             | Self::RecordSilences(_)
             | Self::DeleteOrphans(_)
             | Self::CountQuotaUsage { .. }
+            | Self::CountLinkedFiles { .. }
+            | Self::CountOrphans { .. }
             | Self::RecordStoredBytes(_)
             | Self::RetainFiles(_)
             | Self::ReleaseFiles(_)
@@ -233,7 +242,9 @@ fn apply_change(
         }
         Change::SetAcl(request) => encode_response(namespace::set_acl(transaction, &request, now)),
         Change::SetQuota(request) => encode_response(quota::set_quota(transaction, &request)),
-        Change::CountQuotaUsage { after } => encode_response(quota::count_entries(transaction, after)),
+        Change::CountQuotaUsage { after } => encode_response(quota::count_entries(transaction, after, false)),
+        Change::CountLinkedFiles { after } => encode_response(quota::count_entries(transaction, after, true)),
+        Change::CountOrphans { after } => encode_response(quota::count_orphans(transaction, after)),
         Change::RecordStoredBytes(measurements) => {
             encode_response(quota::record_measurements(transaction, measurements))
         }

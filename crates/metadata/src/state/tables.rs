@@ -48,6 +48,8 @@ pub(crate) const QUOTAS: Table<(u8, u64), QuotaRecord> = Table::new(21);
 pub(crate) const CHARGES: Table<FileId, Charge> = Table::new(22);
 /// Directories whose entries above this cookie may have outdated charges.
 pub(crate) const UNCOUNTED_DIRECTORIES: Table<FileId, u64> = Table::new(23);
+/// The directory that had the last name of each orphan.
+pub(crate) const ORPHAN_PARENTS: Table<FileId, FileId> = Table::new(24);
 pub(crate) const OWNED_LOCKS: Table<OwnerKey, FileLock> = Table::new(30);
 pub(crate) const CLASSIFIED_LOCKS: Table<ClassKey, FileLock> = Table::new(31);
 /// The number of a file's locks in each class that has any.

@@ -238,3 +238,22 @@ fn a_rename_is_not_charged_for_the_closed_file_that_it_replaces() {
     wait_until("the rename succeeds after the last close", || fs::rename(&source, &destination).is_ok());
     wait_until("only the new file is charged", || get_usage(&cluster, "mnt/0/tree") == [11 * MIB, 1]);
 }
+
+#[test]
+fn a_new_tree_is_charged_for_unlinked_files_and_later_links() {
+    let cluster = start_cluster(1);
+    let get_path = |name| cluster.get_path(0, name);
+    fs::create_dir_all(get_path("tree/job")).unwrap();
+    fs::write(get_path("outside"), vec![1; MIB]).unwrap();
+    fs::hard_link(get_path("outside"), get_path("tree/link")).unwrap();
+    let mut scratch_file = &cluster.open_file(0, "tree/job/scratch");
+    scratch_file.write_all(&vec![1; 2 * MIB]).unwrap();
+    fs::remove_file(get_path("tree/job/scratch")).unwrap();
+    cluster.run_command("quota set --bytes 3M mnt/0/tree");
+    assert_eq!(get_usage(&cluster, "mnt/0/tree")[1], 2);
+    wait_until("both files are charged", || get_usage(&cluster, "mnt/0/tree") == [3 * MIB, 2]);
+    wait_until("the quota applies to the unlinked file", || scratch_file.write_all(b"x").is_err());
+    fs::remove_file(get_path("tree/link")).unwrap();
+    assert_eq!(get_usage(&cluster, "mnt/0/tree"), [scratch_file.metadata().unwrap().len() as usize, 1]);
+    assert_eq!(fs::read(get_path("outside")).unwrap().len(), MIB);
+}
