@@ -143,6 +143,12 @@ impl WriteBack<'_> {
         .await
     }
 
+    /// A merge also stores the holes between its runs.
+    async fn charge_groups(&self, groups: &[(ObjectId, Runs)]) -> Result<()> {
+        let spans = Vec::from_iter(groups.iter().map(|(_, runs)| get_span(runs)));
+        self.file.charge_write(spans.iter().map(|span| span.end - span.start).sum(), &spans).await
+    }
+
     /// Merges the runs of each stripe unit into `part_count` writes, and returns those that were not stored.
     /// It waits for every request, even after an error.
     async fn store_all(&self, runs: Runs, part_count: usize) -> Result<Runs> {
@@ -161,9 +167,15 @@ impl WriteBack<'_> {
                     .map(|group| (object, Runs::from_iter(group.iter().map(|piece| piece.range.clone())))),
             );
         }
-        // A merge also stores the holes between its runs.
-        let spans = Vec::from_iter(groups.iter().map(|(_, runs)| get_span(runs)));
-        self.file.charge_write(spans.iter().map(|span| span.end - span.start).sum(), &spans).await?;
+        match self.charge_groups(&groups).await {
+            Err(Error::File(FileError::QuotaExceeded)) if groups.len() < pieces.len() => {
+                let split_group =
+                    |(object, runs): (_, Runs)| runs.into_iter().map(move |run| (object, vec![run]));
+                groups = groups.into_iter().flat_map(split_group).collect();
+                self.charge_groups(&groups).await?;
+            }
+            result => result?,
+        }
         let results: Vec<_> = stream::iter(groups)
             .map(|(object, runs)| self.store_runs(object, runs))
             .buffered(MAX_CONCURRENT_PIECE_COUNT)

@@ -189,13 +189,14 @@ fn a_write_near_the_limit_is_charged_only_for_its_new_bytes() {
 fn a_write_back_is_charged_for_the_holes_that_it_fills() {
     let cluster = start_limited_cluster();
     let file = cluster.open_file(0, "tree/file");
-    file.set_len(64 * MIB as u64).unwrap();
-    let mapping = Mapping::new(&file, 64 * MIB);
-    let result = (0..64).try_for_each(|index| {
+    file.set_len(20 * MIB as u64).unwrap();
+    let mapping = Mapping::new(&file, 20 * MIB);
+    let result = (0..20).try_for_each(|index| {
         (index * MIB..(index + 1) * MIB).step_by(1024).for_each(|offset| mapping.store_byte(offset, 1));
         file.sync_all()
     });
-    assert_eq!(get_errno(result), EDQUOT);
+    // The last stores may fit without the holes between them.
+    assert!(result.is_ok() || get_errno(result) == EDQUOT);
     let [used_bytes, _] = get_usage(&cluster, "mnt/0/tree");
     assert!((15 * MIB..=18 * MIB + MIB / 2).contains(&used_bytes), "used_bytes={used_bytes}");
 }
@@ -256,4 +257,17 @@ fn a_new_tree_is_charged_for_unlinked_files_and_later_links() {
     fs::remove_file(get_path("tree/link")).unwrap();
     assert_eq!(get_usage(&cluster, "mnt/0/tree"), [scratch_file.metadata().unwrap().len() as usize, 1]);
     assert_eq!(fs::read(get_path("outside")).unwrap().len(), MIB);
+}
+
+#[test]
+fn mapped_overwrites_between_holes_succeed_at_a_full_quota() {
+    let cluster = start_limited_cluster();
+    let (file, offsets) = (cluster.open_file(0, "tree/file"), (0..32).map(|index| index * 4096));
+    offsets.clone().for_each(|offset| file.write_all_at(&[1], offset as u64).unwrap());
+    fill_quota(&cluster.open_file(0, "tree/filler"), 64 << 10);
+    let mapping = Mapping::new(&file, 32 * 4096);
+    offsets.clone().for_each(|offset| mapping.store_byte(offset, 2));
+    mapping.sync_pages();
+    let content = read_content(&file);
+    assert_eq!(Vec::from_iter(offsets.map(|offset| content[offset])), [2; 32]);
 }
