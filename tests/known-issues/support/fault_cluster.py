@@ -29,6 +29,15 @@ def run_program(*arguments):
     return subprocess.run(list(map(str, arguments)), check=True, capture_output=True, text=True, timeout=60).stdout.strip()
 
 
+def wait_until(predicate, timeout):
+    deadline = time.monotonic() + timeout
+    while time.monotonic() < deadline:
+        if predicate():
+            return True
+        time.sleep(0.2)
+    return False
+
+
 def call_with_timeout(function, timeout):
     """Return ("ok", value), ("error", exception) or ("timeout", None), followed by the elapsed seconds."""
     result = [("timeout", None)]
@@ -148,3 +157,60 @@ class Cluster:
             if process_id:
                 os.kill(process_id, signal.SIGTERM if name.startswith("mount") else signal.SIGKILL)
         self.run_command("cluster", "down", self.directory, timeout=20, is_quiet=True)
+
+    def get_target_directory(self, server_index, target_index=0):
+        return f"{self.directory}/nodes/storage-{server_index}/data/{target_index}"
+
+    def read_log(self, name):
+        return read_file(f"{self.directory}/log/{name}.log").decode(errors="replace")
+
+    def list_health_codes(self):
+        return [check["code"] for check in self.get_status()["health"]["checks"]]
+
+
+class FaultDisk:
+    """ext4 on a loop device over fault_disk.c. It is mounted at `directory`, and takes over that directory's files."""
+
+    HEALTHY, HUNG, FAILING, POWERED_OFF, HUNG_FROM_NEXT_READ, FAILING_READS, SEEKING = range(7)
+
+    def __init__(self, directory, size=512 * MIB, file_system="ext4"):
+        program = f"{get_work_directory()}/fault_disk"
+        if not os.path.exists(program):
+            source = os.path.join(os.path.dirname(os.path.abspath(__file__)), "fault_disk.c")
+            run_program("gcc", "-O2", "-o", program, source, *run_program("pkg-config", "--cflags", "--libs", "fuse3").split())
+        self.directory, self.base = directory, tempfile.mkdtemp(prefix="disk-", dir=get_work_directory())
+        os.mkdir(f"{self.base}/fuse")
+        write_file(f"{self.base}/control", b"\0")
+        self.process = subprocess.Popen([program, str(size), f"{self.base}/control", f"{self.base}/fuse"])
+        assert wait_until(lambda: os.path.exists(f"{self.base}/fuse/disk"), 5), "the FUSE disk did not start"
+        self.device = run_program("losetup", "-f", "--show", f"{self.base}/fuse/disk")
+        CLEANUP_ACTIONS.insert(0, self.remove_disk)
+        CLEANUP_ACTIONS.append(lambda: self.set_mode(self.HEALTHY))
+        flags = ["-b", 4096, "-m", 0, "-N", 4096, "-J", "size=16", "-E", "nodiscard"] if file_system == "ext4" else ["-K"]
+        run_program(f"mkfs.{file_system}", "-q", *flags, self.device)
+        os.rename(directory, f"{self.base}/original")
+        os.mkdir(directory)
+        self.mount_disk()
+        run_program("cp", "-a", f"{self.base}/original/.", directory)
+        run_program("sync", "-f", directory)
+
+    def set_mode(self, mode):
+        with open(f"{self.base}/control", "r+b") as file:
+            file.write(bytes([mode]))
+
+    def mount_disk(self):
+        run_program("mount", self.device, self.directory)
+
+    def evict_cache(self, name_prefix="", subdirectory=""):
+        """Evict this disk's files from the page cache, as memory pressure does with data that was written long ago."""
+        for directory, _, names in os.walk(f"{self.directory}/{subdirectory}"):
+            for name in (name for name in names if name.startswith(name_prefix)):
+                descriptor = os.open(f"{directory}/{name}", os.O_RDONLY)
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                os.close(descriptor)
+
+    def remove_disk(self):
+        if subprocess.run(["umount", self.directory], capture_output=True, check=False).returncode:
+            subprocess.run(["umount", "-l", self.directory], capture_output=True, check=False)
+        subprocess.run(["losetup", "-d", self.device], capture_output=True, check=False)
+        self.process.kill()

@@ -5,6 +5,7 @@ Nodes are m0.. (metadata), s0.. (storage; the name gives the server ID) and c0..
 
 import contextlib
 import ctypes
+import json
 import os
 import shutil
 import signal
@@ -19,6 +20,11 @@ KIB, MIB = 1 << 10, 1 << 20
 BINARY_PATH, SCRATCH_DIRECTORY = os.path.abspath(sys.argv[1]), os.path.abspath(sys.argv[2])
 SOURCE_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
 IS_CONTROL = "--control" in sys.argv
+START_TIME = time.monotonic()
+
+
+def log_message(*values):
+    print(f"[{time.monotonic() - START_TIME:6.1f}]", *values, flush=True)
 
 
 def run_shell(command):
@@ -121,13 +127,9 @@ class NetworkCluster:
             time.sleep(0.05)
         raise TimeoutError(f"node {node} is not ready after 40 s: " + open(f"{self.log_directory}/{node}.log").read()[-600:])  # noqa: SIM115
 
-    def get_worker_ids(self, node):
-        process_id, worker_ids = self.processes[node].pid, []
-        for task in os.listdir(f"/proc/{process_id}/task"):
-            with contextlib.suppress(OSError):
-                children = open(f"/proc/{process_id}/task/{task}/children").read().split()  # noqa: SIM115
-                worker_ids += [int(child) for child in children if "worker" in open(f"/proc/{child}/comm").read()]  # noqa: SIM115
-        return worker_ids
+    def stop_node(self, node, signal_number=signal.SIGKILL):
+        self.processes[node].send_signal(signal_number)
+        self.processes[node].wait(30)
 
     def run_command(self, *arguments, timeout=60):
         command = ["timeout", "-s", "KILL", str(timeout), BINARY_PATH, "--cluster", f"{self.directory}/admin", *map(str, arguments)]
@@ -138,6 +140,17 @@ class NetworkCluster:
         if result.returncode:
             raise RuntimeError(f"{arguments} exited with {result.returncode}: {result.stdout}{result.stderr}")
         return result.stdout
+
+    def get_status(self):
+        return json.loads(self.run_checked("status", "--json"))
+
+    def get_layout(self, path):
+        return json.loads(self.run_checked("getstripe", "--json", f"stripefs:/{path}"))
+
+    def get_replica_nodes(self, path, object_index=0):
+        """Returns the servers of one object of the first component, with the primary first."""
+        replicas = self.get_layout(path)["components"][0]["objects"][object_index]["replicas"]
+        return [f"s{replica['server']}" for replica in sorted(replicas, key=lambda replica: replica["role"] != "primary")]
 
     @contextlib.contextmanager
     def filter_packets(self, node, peers=(), directions=("input", "output"), rule="drop"):
@@ -178,18 +191,6 @@ class NetworkCluster:
             relay.kill()
             relay.wait()
 
-    @contextlib.contextmanager
-    def pause_node(self, node):
-        process_ids = [self.processes[node].pid] + (self.get_worker_ids(node) if node[0] == "c" else [])
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            for process_id in reversed(process_ids):
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(process_id, signal.SIGCONT)
-
 
 class Probe:
     """Repeats function in a thread, at most call_limit times, and records (start, seconds, error) for each call."""
@@ -214,3 +215,6 @@ class Probe:
         pending_start = self.pending_start
         durations = [seconds for start, seconds, _ in list(self.calls) if start + seconds >= since]
         return round(max(durations + [time.monotonic() - pending_start if pending_start else 0]), 1)
+
+    def get_errors(self, since=0):
+        return [error for start, seconds, error in list(self.calls) if error and start + seconds >= since]
