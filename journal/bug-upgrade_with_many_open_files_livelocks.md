@@ -4,9 +4,9 @@
 
 **How it showed.** After one SIGHUP with 10,000 open files, calls took up to 34 s, and about ten workers were killed in 45 s.
 
-**Cause.** A new worker began the update of every open file at once, each with several requests and threads. That delayed its heartbeat past 0.8 s, and the next worker started again. The loss of all leases did the same.
+**Cause.** A new worker began the update of every open file at once, each with several requests and threads. That delayed its heartbeat past 0.8 s, and the next worker started again.
 
-**Fix.** Such updates wait in a queue, and 16 run at once. A file leaves the queue when a call needs it. One that waits for 250 ms gets an inflated size, as without a lease, so that no read finds an old end.
+**Fix.** Such updates wait in a queue, and 16 run at once. A file leaves the queue when a call needs it. One that waits for 250 ms gets an inflated size, as without a lease, so that no read finds an old end. The updates after a loss of all leases are not queued.
 
 **Test.** `own_calls::replacement_with_many_open_files_starts_few_threads_and_restores_every_size`.
 

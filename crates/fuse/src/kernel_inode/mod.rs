@@ -87,6 +87,8 @@ pub(crate) struct KernelInode {
     pub(crate) unprivileged_generation: Mutex<Option<stripefs_layout::Generation>>,
     /// Lets concurrent writes share the query of those.
     pub(crate) privilege_query: tokio::sync::Mutex<()>,
+    /// That query has timed out, and the metadata service has not answered since.
+    pub(crate) is_privilege_query_stalled: AtomicBool,
     pub(crate) has_had_locks: AtomicBool,
     /// The number of lock releases that are still running although their `close` has returned.
     pub(crate) pending_release_count: watch::Sender<usize>,
@@ -108,6 +110,7 @@ impl KernelInode {
             creator: Mutex::default(),
             unprivileged_generation: Mutex::default(),
             privilege_query: Default::default(),
+            is_privilege_query_stalled: AtomicBool::new(false),
             has_had_locks: AtomicBool::new(false),
             pending_release_count: watch::Sender::new(0),
         }

@@ -1,4 +1,4 @@
-//! Bounds the updates that run at once after a worker's replacement or the loss of all leases.
+//! Bounds the updates that run at once after a worker's replacement.
 //!
 //! Each needs several requests and threads, so thousands of them would starve the mount. A file that a call waits for
 //! leaves the queue at once.

@@ -3,6 +3,8 @@
 //! No write can wait for the metadata service. So a mount that grants such a privilege starts a new generation of the
 //! file, which every later write notices, and a writer's mount looks for privileges once in each generation.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::FileHandle;
@@ -17,7 +19,7 @@ use crate::request::Caller;
 const SET_USER_ID: u16 = libc::S_ISUID as u16;
 /// Without group execute permission, the set-group-ID bit grants nothing.
 const EXECUTABLE_SET_GROUP_ID: u16 = (libc::S_ISGID | libc::S_IXGRP) as u16;
-/// Bounds the delay of a write in an outage of the metadata service. The next write repeats the query.
+/// Bounds the delay of a write in an outage of the metadata service. Later writes skip the query until the service answers.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const CAPABILITIES_ATTRIBUTE: &[u8] = b"security.capability";
 
@@ -57,7 +59,7 @@ impl FileSystem {
         &self,
         caller: &Caller,
         file: &File,
-        inode: &KernelInode,
+        inode: &Arc<KernelInode>,
     ) -> Result<bool> {
         let is_known = || *inode.unprivileged_generation.lock() >= Some(file.get_generation());
         if is_known() {
@@ -81,9 +83,27 @@ impl FileSystem {
             if inode.unprivileged_generation.lock().is_none() {
                 return query.await;
             }
-            tokio::time::timeout(QUERY_TIMEOUT, query).await.unwrap_or(Ok(false))
+            if inode.is_privilege_query_stalled.load(Ordering::SeqCst) {
+                return Ok(false);
+            }
+            tokio::time::timeout(QUERY_TIMEOUT, query).await.unwrap_or_else(|_| {
+                self.suspend_privilege_queries(caller.get_user(), file.get_id(), inode.clone());
+                Ok(false)
+            })
         })
         .await
+    }
+
+    fn suspend_privilege_queries(&self, user: User, file: FileId, inode: Arc<KernelInode>) {
+        if !inode.is_privilege_query_stalled.swap(true, Ordering::SeqCst) {
+            let client = self.client.clone();
+            tokio::spawn(async move {
+                while client.get_privileges(&user, file).await.is_err_and(|error| error.is_retryable()) {
+                    tokio::time::sleep(stripefs_protocol::timing::SESSION_POLL_INTERVAL).await;
+                }
+                inode.is_privilege_query_stalled.store(false, Ordering::SeqCst);
+            });
+        }
     }
 
     /// Runs before an unprivileged user changes the content.

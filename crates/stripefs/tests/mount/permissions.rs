@@ -145,3 +145,25 @@ fn write_clears_privileges_of_a_file_without_execute_bits_and_those_granted_afte
         assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, 0o640);
     }
 }
+
+#[test]
+fn user_keeps_writing_in_a_new_generation_without_the_metadata_service() {
+    crate::workers::run_with_mounts(1, "defaults", |cluster| {
+        let file = cluster.open_file(0, "file");
+        file.write_all_at(b"data", 0).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        // A privileged write fetches the new generation's layout, and queries no privileges.
+        run_in_parallel(1, |_| {
+            drop(OrdinaryUser::switch_thread());
+            file.write_all_at(b"d", 0).unwrap();
+        });
+        let replicas = cluster.list_nodes(stripefs_local::NodeKind::Metadata).unwrap();
+        replicas.iter().for_each(|node| cluster.pause_node(*node).unwrap());
+        // A timeout for each write would exceed that of the wait.
+        let writer =
+            std::thread::spawn(move || (0..100).try_for_each(|_| file.write_all_at(b"D", 0)).map(|()| file));
+        wait_until("the writes return", || writer.is_finished());
+        replicas.iter().for_each(|node| cluster.resume_node(*node).unwrap());
+        assert_eq!(read_content(&writer.join().unwrap().unwrap()), b"Data");
+    });
+}
