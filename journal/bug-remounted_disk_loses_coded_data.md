@@ -13,7 +13,7 @@ unsynced. The decision and the routes are now one message, so no timing separate
 
 The primaries of a fill also get new routes whenever a disk of their sources is lost, returns or changes its availability.
 
-**Tests.** `an_omitted_disk_that_returns_during_an_attempt_keeps_its_shard`. Before the fix, the simulator lost fragments in 1 of 150 seeds
-of the new `--fault omitted-disk`.
+**Tests.** `an_omitted_disk_that_returns_during_an_attempt_keeps_its_shard`. The simulator's new `--fault omitted-disk` and the
+harness's `omit-storage-disks` did not reproduce the loss on the old code, in some hundred seeds and one run of 30 s.
 
 **Cost.** A sync that waits for a disk repeats its failed fetches every 5 s.

@@ -13,3 +13,6 @@ match the checksum in its reference.
 **Tests.** `corrupt_blocks_at_different_offsets_of_a_codeword_are_all_repaired`.
 
 **Cost.** A read of an undecodable codeword makes about seven more rounds of requests before it fails.
+
+**Not fixed.** A rebuild needs every block of a fragment, also one that no slice refers to. With a lost disk and a bad block, it does not end
+until the whole codeword is overwritten, even if every byte of the file is readable again. A reviewer (a model) found this.

@@ -13,3 +13,6 @@ the member as unreachable. A limit on the time without progress would also have 
 **Tests.** `a_backup_that_answers_but_receives_no_data_is_replaced`.
 
 **Cost.** One small call at a time for each member that is over 0.2 s behind.
+
+**Not fixed.** A reviewer (a model) put the fault at the primary. The check always blames the member, so a write took 7 to 8 s. Reads of a
+file that is being filled hang for as long as its primary's link to the frozen replicas has the fault, because nothing moves that primary.

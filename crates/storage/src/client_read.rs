@@ -1,7 +1,7 @@
 //! A client's read. It reads the store while the write set confirms the epoch, and replies after both.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -16,7 +16,7 @@ use stripefs_rpc::Responder;
 
 use crate::backing::{FetchedData, read_unfilled};
 use crate::client_requests::{Continuation, Token, respond_with_error};
-use crate::repair::repair_range;
+use crate::repair::{fetch_copies, repair_range};
 use crate::target::Target;
 use crate::uncommitted::UncommittedState;
 
@@ -34,6 +34,7 @@ pub(crate) struct ClientRead {
     pub is_leased: bool,
     /// An incomplete primary was not sure to have the newest bytes of the range.
     pub needs_complete_replica: AtomicBool,
+    copy_round: AtomicUsize,
     progress: Mutex<Progress>,
     /// Set by the confirmation of a provisional primary.
     uncommitted: OnceLock<Box<UncommittedState>>,
@@ -49,6 +50,7 @@ impl ClientRead {
             range,
             is_leased,
             needs_complete_replica: AtomicBool::new(false),
+            copy_round: AtomicUsize::new(0),
             progress: Mutex::default(),
             uncommitted: OnceLock::new(),
             copies: Mutex::default(),
@@ -144,8 +146,17 @@ impl ClientRead {
         )
     }
 
-    fn add_copies(&self, extents: Vec<Extent>) {
+    /// A disk that cannot read one repaired extent probably reads no other, so the first call fetches the whole range.
+    async fn add_copies(&self, target: &Arc<Target>, mut extents: Vec<Extent>) {
+        let round = self.copy_round.fetch_add(1, Ordering::Relaxed);
+        if round == 0 {
+            extents = fetch_copies(target, self.access.replica, self.range.clone()).await.unwrap_or(extents);
+        }
         let mut copies = self.copies.lock();
+        // The first round's extents could overlap those of later repairs.
+        if round == 1 {
+            copies.clear();
+        }
         copies.extend(extents);
         copies.sort_by_key(|copy| (copy.sequence, copy.range.start));
     }
@@ -196,7 +207,9 @@ impl ClientRead {
                     target.damage.add_replica(read.access.replica);
                     match repair_range(&target, read.access.replica, sequence, range).await {
                         Ok(copies) => {
-                            read.add_copies(copies);
+                            if !copies.is_empty() {
+                                read.add_copies(&target, copies).await;
+                            }
                             read.repeat_read(&target, fetched, responder)
                         }
                         Err(error) => respond_with_error(responder, error),

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use stripefs_engine::StoreError;
 use stripefs_layout::{MIB, ReplicaId, Sequence, subtract_ranges};
-use stripefs_protocol::VersionSet;
+use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::{CommittedPrefix, Extent};
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::storage::{CopyPriority, Fetch, StorageError};
+use stripefs_protocol::{Payload, VersionSet};
 
 use crate::copy::{fetch_extents, import_extents};
 use crate::target::Target;
@@ -33,6 +34,37 @@ pub(crate) async fn repair_range(
         target.damage.add_range(replica, range);
     }
     result
+}
+
+/// Returns the intact extents of `range` that the first member with an answer has, without storing them.
+pub(crate) async fn fetch_copies(
+    target: &Arc<Target>,
+    replica: ReplicaId,
+    range: Range<u64>,
+) -> Option<Vec<Extent>> {
+    let state = target.query_replica(replica, None, |driver| {
+        let state = driver.replica.get_state();
+        (state.write_set.clone(), state.get_committed_prefix())
+    });
+    let (write_set, committed) = state.await.ok()?;
+    for member in write_set.iter().filter(|member| member.location.replica != replica) {
+        let fetch = Fetch {
+            source: member.location,
+            versions: VersionSet::from_prefix(committed.last),
+            range: range.clone(),
+            committed: committed.clone(),
+            subscriber: None,
+            priority: CopyPriority::Blocking,
+            max_bytes: 4 * MIB,
+        };
+        if let Ok(mut response) = fetch_extents(target, fetch).await {
+            response.extents.retain(|extent| {
+                extent.data.as_ref().and_then(Content::get_payload).is_some_and(Payload::is_intact)
+            });
+            return Some(response.extents);
+        }
+    }
+    None
 }
 
 async fn has_corrupt_bytes(

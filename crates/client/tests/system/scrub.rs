@@ -230,3 +230,16 @@ async fn a_repair_finds_the_other_copy_at_its_new_address() {
     sleep_seconds(120).await;
     assert_eq!(disk.read_range(replica, 0..UNIT).unwrap().data.data, create_data(1, UNIT));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_primary_that_cannot_read_its_disk_fetches_many_extents_at_once() {
+    let cluster = Cluster::start_sized(2, MetadataOptions::default(), |_, _| {}).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    for offset in 0..2000 {
+        file.write_at(offset, create_data(1, 1)).await.unwrap();
+    }
+    sleep_seconds(1).await;
+    cluster.disks[get_replicas(&client, &file).await[0].server.0 as usize].set_read_errors(true);
+    assert_eq!(tokio::time::timeout(Duration::from_millis(500), read_runs(&file)).await, Ok(vec![(1, 2000)]));
+}
