@@ -1,15 +1,13 @@
-# One hung disk kept a storage server from starting
+# One hung disk keeps a storage server from starting
+
+**Not fixed.**
 
 **Found by.** An independent tester (a model).
 
 **How it showed.** The server never registered, so its healthy disks stayed offline, and its log named no disk.
 
-**Cause.** The start waited for every disk without a timeout.
+**Cause.** The start waits for every disk without a timeout.
 
-**Fix.** Before anything else, a thread for each target flushes its directory and reads its superblock from the disk. A target that has not
-answered after 20 s is logged and omitted, unless all are hung. Recovery itself has no timeout, since its duration depends on the log, so a
-disk that hangs only after the probe still blocks the start.
-
-**Tests.** `only_a_target_that_does_not_answer_is_hung`.
-
-**Cost.** One flush and one read for each target at the start.
+**Tried and reverted.** A probe omitted each target that had not answered after 20 s. But an omitted target counts as lost and is never
+opened again. A reviewer (a model) showed that two disks that answered after 23 s then gave `EIO` until a manual restart. A fix needs a server
+that can register a target as stalled and open it later.

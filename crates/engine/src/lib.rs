@@ -11,7 +11,7 @@ mod shard;
 mod store;
 mod stored_content;
 
-pub use disk::{DiskOptions, DiskStore, OpenError, SUPERBLOCK_NAME};
+pub use disk::{DiskOptions, DiskStore, OpenError};
 pub use error::StoreError;
 #[cfg(any(test, feature = "testing"))]
 pub use memory::MemoryStore;

@@ -44,7 +44,6 @@ use self::log::pipeline::QueuedOperation;
 use self::log::pipeline::STAGE_COUNT;
 use self::planned_reads::RunReader;
 use self::superblock::FORMAT_VERSION;
-pub use self::superblock::SUPERBLOCK_NAME;
 use crate::assembly::{
     ReadState, assemble_read, build_replica_info, clip_read_range, collect_extents, collect_mapped_ranges,
     load_tail,

@@ -9,7 +9,7 @@ use super::files::Directory;
 use super::index::{INDEX_NAME, Index};
 
 pub(super) const FORMAT_VERSION: u32 = 4;
-pub const SUPERBLOCK_NAME: &str = "stripefs-target";
+pub(super) const SUPERBLOCK_NAME: &str = "stripefs-target";
 /// Exists only during formatting or an upgrade, and tells an interrupted format from a foreign directory.
 const TEMPORARY_NAME: &str = "stripefs-target.new";
 const MAGIC: &[u8; 8] = b"stripefs";

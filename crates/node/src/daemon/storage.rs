@@ -16,7 +16,7 @@ use stripefs_protocol::timing::MEMBERSHIP_POLL_INTERVAL;
 use stripefs_rpc::{Listener, MetadataClient, RevocationFilter, TlsTransport, follow_membership};
 use stripefs_storage::{StorageOptions, StorageServer};
 
-use self::target_probe::{PROBE_TIMEOUT, count_sharing_targets, list_hung_targets};
+use self::target_probe::count_sharing_targets;
 use super::counter_record::{CounterRecord, delete_unused_records, list_final_counters};
 use super::learned_settings::{load_learned_settings, save_revoked_names};
 use super::{
@@ -69,14 +69,7 @@ fn open_targets(directories: &[PathBuf], options: DiskOptions) -> Result<Vec<(Pa
 fn partition_targets(configuration: &Configuration) -> Result<(Vec<PathBuf>, Vec<anyhow::Error>)> {
     let record = DiskRecord::load(configuration.get_directory())?;
     let (mut mounted, mut errors) = (Vec::new(), Vec::new());
-    let hung_targets = list_hung_targets(&configuration.server.targets, PROBE_TIMEOUT);
     for target in &configuration.server.targets {
-        if hung_targets.contains(target) && hung_targets.len() < configuration.server.targets.len() {
-            errors.push(anyhow::anyhow!(
-                "the disk of target {target:?} has not answered within {PROBE_TIMEOUT:?}"
-            ));
-            continue;
-        }
         if let Err(error) = record.check_mounted(target) {
             errors.push(anyhow::Error::new(error).context(format!("cannot open target {target:?}")));
             continue;
