@@ -9,6 +9,7 @@
 **Fix.** The server reports the disk that it cannot list, and continues with the others. The restore names it, and omits it with
 `--lost`. A server that makes no progress for 20 s counts as one that has not reported.
 
-**Test.** `a_disk_that_cannot_be_listed_is_named_and_can_be_omitted`.
+**Test.** `a_disk_that_cannot_be_listed_is_named_and_can_be_omitted`. A first version corrupted a real index, but a build with debug
+assertions reads every page when it opens one, so that server never started.
 
 **Cost.** None.

@@ -92,7 +92,12 @@ impl CopyReader {
             if table_count > MAX_MAPPED_TABLE_COUNT || chunk_count == MAX_MAPPED_CHUNK_COUNT {
                 return Ok((data_ranges, chunk.range.start));
             }
-            for ChunkExtent { range, .. } in clip_extents(&self.load_extents(&chunk).await?, range.clone()) {
+            let extents = match self.load_extents(&chunk).await {
+                // The caller may not need this chunk.
+                Err(_) if chunk.range.start > range.start => return Ok((data_ranges, chunk.range.start)),
+                result => result?,
+            };
+            for ChunkExtent { range, .. } in clip_extents(&extents, range.clone()) {
                 if let Some(last) = data_ranges.last_mut().filter(|last| last.end == range.start) {
                     last.end = range.end;
                 } else if data_ranges.len() == max_count {

@@ -16,6 +16,8 @@ use crate::mount_table::find_mount_point;
 
 pub const DISK_RECORD_FILE_NAME: &str = "disks.toml";
 const FORMAT_VERSION: u32 = 1;
+/// The files that mark a target and a metadata directory.
+const MARKER_NAMES: [&str; 2] = ["stripefs-target", "format"];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -67,11 +69,11 @@ impl DiskRecord {
         write_file_atomically(&path, &toml::to_string(&record)?)
     }
 
-    /// Fails if `directory` holds nothing, and lies below a former mount point that now has no file system.
+    /// Fails if `directory` holds no target or replica, and lies below a former mount point that now has no file system.
     pub fn check_mounted(&self, directory: &Path) -> Result<(), DiskNotMounted> {
         let recorded = std::path::absolute(directory).ok().and_then(|path| self.mount_points.get(&path));
         let Some(recorded) = recorded else { return Ok(()) };
-        let has_content = fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some());
+        let has_content = MARKER_NAMES.iter().any(|name| directory.join(name).exists());
         if has_content || find_mount_point(recorded).is_ok_and(|current| current == *recorded) {
             return Ok(());
         }
@@ -100,6 +102,17 @@ pub fn record_directories<'a>(configuration_directory: &Path, directories: impl 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_foreign_file_does_not_make_a_disk_count_as_mounted() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, mut record) = (directory.path(), DiskRecord::load(directory.path()).unwrap());
+        record.mount_points.insert(path.into(), path.into());
+        fs::write(path.join("NOT_MOUNTED"), "").unwrap();
+        assert!(record.check_mounted(path).is_err());
+        fs::write(path.join("stripefs-target"), "").unwrap();
+        assert!(record.check_mounted(path).is_ok());
+    }
 
     #[test]
     fn a_later_version_is_named_although_its_keys_are_unknown() {

@@ -200,6 +200,10 @@ pub enum ArchiveError {
          (InvalidObjectState); restore it in the bucket first"
     )]
     ColdStorage { key: String },
+    /// Answers a large read, which would hold memory and credit while it waits. A read of this one byte does wait, and
+    /// the caller then repeats its own.
+    #[error("the byte at {offset} is being fetched from the archive tier")]
+    Fetching { offset: u64 },
 }
 
 /// Checks that a storage server can use a tier that is not configured yet.

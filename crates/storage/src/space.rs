@@ -45,6 +45,10 @@ impl GrowthBudget {
             // An overflow completes an append that was charged already.
             _ => return true,
         };
+        self.charge_bytes(length)
+    }
+
+    pub fn charge_bytes(&self, length: u64) -> bool {
         let subtract_data = |bytes: u64| (bytes > 0).then(|| bytes.saturating_sub(length));
         self.0.fetch_update(Relaxed, Relaxed, subtract_data).is_ok()
     }

@@ -9,7 +9,7 @@ use stripefs_layout::{BootTime, Epoch, ObjectId};
 use stripefs_protocol::Call;
 use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::metadata::{FileError, MetadataError, Route, RouteFailure};
-use stripefs_protocol::storage::{ObjectAccess, StatObject, StorageError};
+use stripefs_protocol::storage::{ObjectAccess, Read, StatObject, StorageError};
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::{CallError, Lane, RpcError, Transfer};
 
@@ -195,8 +195,18 @@ impl OpenFile {
         retry: &mut Retry,
         view: &LayoutView,
         object: ObjectId,
-        error: AttemptError,
+        mut error: AttemptError,
     ) -> Result<()> {
+        if let CallError::Service(StorageError::Archive(ArchiveError::Fetching { offset })) = error {
+            let target = view.get_object(object)?;
+            let (access, range) = (target.create_access(view.capability), offset..offset.saturating_add(1));
+            let wait = self.send_attempt(target, Lane::Control, Read { access, range, is_leased: false });
+            let Err(wait_error) = wait.await else {
+                retry.reset(self.context.runtime.get_boot_time());
+                return Ok(());
+            };
+            error = wait_error;
+        }
         let now = self.context.runtime.get_boot_time();
         // `Some` reports the route to the controller, with the value of `RouteFailure::is_unreachable`.
         let report = match &error {

@@ -1,5 +1,7 @@
 //! Races and failures of archive, release and restore.
 
+mod failures;
+
 use std::time::Duration;
 
 use stripefs_archive::TierFaults;

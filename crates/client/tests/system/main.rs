@@ -17,6 +17,7 @@ mod fragmented_restore;
 mod fragments;
 mod frequent_truncates;
 mod hot_files;
+mod inventory;
 mod no_spare_domain;
 mod old_state;
 mod own_changes;

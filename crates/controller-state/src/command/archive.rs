@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::Transaction;
-use stripefs_layout::{ArchiveCopyId, FileId, MigrationId, Sequence, Timestamp};
+use stripefs_layout::{ArchiveCopyId, FileId, MigrationId, ObjectId, Sequence, Timestamp};
 use stripefs_protocol::archive::{ArchiveCopy, ChunkRun, FileDescription};
 use stripefs_protocol::metadata::{ArchiveAction, MetadataError, MigrationPhase, StartArchiveAction};
 
@@ -41,7 +41,7 @@ pub enum JobChange {
     },
     /// The manifest is verified too.
     FinishUpload(ArchiveCopyId),
-    /// The copy is missing or corrupt.
+    /// Format version 3 has this in place of `InvalidateCopy`.
     DiscardCopy(ArchiveCopyId),
     Release(ArchiveCopyId),
     End(MigrationPhase),
@@ -49,6 +49,10 @@ pub enum JobChange {
     RecordVerification {
         verified_bytes: u64,
     },
+    /// The copy has failed its verification. It stays, because its intact chunks may be all that is left of the file.
+    InvalidateCopy(ArchiveCopyId),
+    /// Like `Release`, but drops these objects at once, because no disk is left to commit their freeze.
+    ReleaseLostObjects(ArchiveCopyId, Vec<ObjectId>),
 }
 
 fn get_upload<'a>(update: &'a mut FileUpdate, copy: ArchiveCopyId) -> Result<&'a mut Upload, UpdateError> {
@@ -85,6 +89,16 @@ pub fn advance_job(transaction: &mut dyn Transaction, command: AdvanceJob) -> Re
             _ = update.record.archive.stored.take_if(|stored| stored.copy.id == copy)
         }
         JobChange::Release(copy) => release_file(&mut update, migration, copy, now)?,
+        JobChange::ReleaseLostObjects(copy, objects) => {
+            update.record.objects.retain(|object| !objects.contains(&object.id));
+            release_file(&mut update, migration, copy, now)?
+        }
+        JobChange::InvalidateCopy(copy) => update
+            .record
+            .archive
+            .stored
+            .iter_mut()
+            .for_each(|stored| stored.is_dirty |= stored.copy.id == copy),
         JobChange::End(phase) => {
             if phase == MigrationPhase::Finished {
                 // The job had nothing to move, and has at most verified a copy.

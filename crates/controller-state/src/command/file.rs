@@ -57,6 +57,8 @@ pub enum FileChange {
     /// been reported as safe to destroy.
     RequireUndrainedTargets(Vec<TargetId>),
     Shards(ShardChange),
+    /// Ends a seal without the objects' totals. A clean archive copy proves that the record has them.
+    KeepTotals,
 }
 
 pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Result<(), UpdateError> {
@@ -70,6 +72,10 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
             }
             FileChange::RequireUndrainedTargets(targets) => {
                 targets.into_iter().try_for_each(|target| check_undrained(update.transaction, target))?
+            }
+            FileChange::KeepTotals => {
+                check_condition(update.record.get_clean_copy().is_some(), "the file may have been written")?;
+                update.record.seal_state = SealState::Sealed;
             }
             FileChange::BeginSeal => {
                 update.record.seal_state = SealState::Sealing;

@@ -221,8 +221,15 @@ impl Job {
             self.find_releasable_copy()?;
             // The release deletes the objects' labels.
             self.controller.update_manifest(self.file, None).await?;
-            self.check_appends(copy.size).await?;
-            self.apply_change(JobChange::Release(copy.id)).await
+            let mut grant = self.fetch_grant(Vec::new()).await?;
+            let lost_objects =
+                Vec::from_iter(grant.routes.extract_if(.., |route| route.is_lost).map(|route| route.object));
+            self.check_appends(&grant, copy.size).await?;
+            self.apply_change(match lost_objects[..] {
+                [] => JobChange::Release(copy.id),
+                _ => JobChange::ReleaseLostObjects(copy.id, lost_objects),
+            })
+            .await
         })
         .await
     }
@@ -235,7 +242,10 @@ impl Job {
         }
         let copy = record.get_clean_copy().ok_or_else(|| {
             JobError::Aborted(match record.archive.stored {
-                Some(_) => "the file has changed since it was archived; archive it again".into(),
+                Some(_) => {
+                    "the file has changed since it was archived, or its copy is damaged; archive it again"
+                        .into()
+                }
                 None => "the file has no archive copy; archive it first".into(),
             })
         })?;
@@ -243,8 +253,7 @@ impl Job {
     }
 
     /// An append's uncopied overflow is not in the copy, but its client may yet report success.
-    async fn check_appends(&self, size: u64) -> JobResult {
-        let grant = &self.fetch_grant(Vec::new()).await?;
+    async fn check_appends(&self, grant: &LayoutGrant, size: u64) -> JobResult {
         let check_object = async |&Route { object, epoch, primary, .. }: &Route| {
             let access = ObjectAccess {
                 target: primary.target,

@@ -14,6 +14,7 @@ mod upload;
 mod verification;
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::time::Duration;
 
 use stripefs_protocol::Call;
@@ -26,6 +27,8 @@ use crate::Controller;
 
 /// Above the timeout of the tier's own requests. A server that dies ends its calls much earlier.
 const TIER_CALL_TIMEOUT: Duration = Duration::from_secs(600);
+/// An unanswered call counts as an outage from then on, unless other calls succeed.
+const SILENT_CALL_DURATION: Duration = Duration::from_secs(30);
 /// Work that waits for the tier reports its outage again within this time.
 const OUTAGE_LIFETIME: Duration = Duration::from_secs(5);
 /// A failure that a retry overcomes is no outage.
@@ -61,7 +64,17 @@ impl Controller {
             ));
         };
         let call = build_call(tier.revision);
-        let result = self.call_storage_with_timeout(address, Lane::Control, call, TIER_CALL_TIMEOUT).await;
+        let mut reply = pin!(self.call_storage_with_timeout(address, Lane::Control, call, TIER_CALL_TIMEOUT));
+        let mut timeout = SILENT_CALL_DURATION;
+        let result = loop {
+            match self.runtime.run_with_timeout(timeout, &mut reply).await {
+                Ok(result) => break result,
+                Err(_) => self.record_tier_outage(&format!(
+                    "the archive tier has not answered a request for {SILENT_CALL_DURATION:?}"
+                )),
+            }
+            timeout = OUTAGE_LIFETIME / 2;
+        };
         if let Err(CallError::Service(StorageError::Archive(error @ ArchiveError::Unavailable(_)))) = &result
         {
             self.record_tier_outage(&error.to_string());

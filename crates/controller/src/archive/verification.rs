@@ -7,7 +7,7 @@ use stripefs_protocol::archive::{AccessTier, ArchiveCopy, ArchiveError, ChunkRun
 use super::job::{Job, JobError, JobResult, RECORD_INTERVAL, get_data_length, separate_damage};
 
 impl Job {
-    /// Checks the manifest and every block. If one is missing or corrupt, the copy is discarded and the error
+    /// Checks the manifest and every block. If one is missing or corrupt, the copy becomes dirty and the error is
     /// returned. The job aborts instead if the copy may still be of use.
     ///
     /// A job that is interrupted starts again at the first chunk, because an old result proves nothing.
@@ -18,7 +18,7 @@ impl Job {
         {
             return Err(JobError::Aborted(error.to_string()));
         }
-        self.apply_change(JobChange::DiscardCopy(copy.id)).await?;
+        self.apply_change(JobChange::InvalidateCopy(copy.id)).await?;
         Ok(Some(error))
     }
 

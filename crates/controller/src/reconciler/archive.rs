@@ -8,8 +8,8 @@ use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::record::archive::ArchiveJob;
-use stripefs_controller_state::record::{FileRecord, MigrationIntent};
-use stripefs_layout::{BootTime, MIB, MigrationId};
+use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord};
+use stripefs_layout::{BootTime, Coding, MIB, MigrationId, Placement};
 use stripefs_planning::allocation::has_draining_target;
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::restripe::{FillPlan, plan_fill};
@@ -244,10 +244,35 @@ impl Reconciler {
     }
 }
 
-/// Places every component that the backing reaches.
+impl Step<'_> {
+    /// Returns whether `object` commits with too few copies. A restore starts so if it must, and stays sealed meanwhile.
+    pub(super) fn lacks_members(&self, object: &ObjectRecord) -> bool {
+        self.record.archive.stored.is_some()
+            && object.freeze.is_none()
+            && !object.write_set.is_read_only()
+            && object.write_set.members.len()
+                < self.record.get_min_copy_count(self.controller.options.min_copies).into()
+    }
+}
+
+/// Places every component that the backing reaches. Reads need these objects, so it gives up the code, the second copy
+/// and at last the pool if it must.
 fn plan_objects(step: &Step, seed: u64) -> Result<FillPlan, MetadataError> {
     let (record, min_copies) = (step.record, step.controller.options.min_copies);
     let length = record.backing.as_ref().map_or(0, |backing| backing.length);
-    let sizes = (length, record.get_backed_bytes());
-    plan_fill(step.cluster, (&record.get_striping(), None), sizes, min_copies, seed)
+    let create_plan = |keeps_placement: bool, min_copies| {
+        let mut striping = record.get_striping().into_owned();
+        if !keeps_placement {
+            striping.placement = Placement::default();
+        }
+        let pool = Placement { servers: Vec::new(), ..striping.placement.clone() };
+        if let Coding::Fixed(geometry) = striping.coding
+            && step.cluster.get_spread(&pool).domain_count <= geometry.parity_count.into()
+        {
+            striping.coding = Coding::Disabled;
+        }
+        plan_fill(step.cluster, (&striping, None), (length, record.get_backed_bytes()), min_copies, seed)
+    };
+    create_plan(true, min_copies)
+        .or_else(|error| create_plan(true, 1).or_else(|_| create_plan(false, 1)).or(Err(error)))
 }

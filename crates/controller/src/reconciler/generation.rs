@@ -137,8 +137,12 @@ impl Reconciler {
         if step.record.seal_state != SealState::Unsealed {
             // Readers would wait for the seal, and the seal for another failure domain.
             if step.record.seal_state == SealState::Sealing && !can_seal && !step.record.is_released() {
-                let (components, uses_draining_servers) = (Vec::new(), false);
-                step.changes.push(FileChange::PrepareWrite { components, uses_draining_servers });
+                if step.record.get_clean_copy().is_some() {
+                    step.changes.push(FileChange::KeepTotals);
+                } else if !step.record.objects.iter().any(|object| step.lacks_members(object)) {
+                    let (components, uses_draining_servers) = (Vec::new(), false);
+                    step.changes.push(FileChange::PrepareWrite { components, uses_draining_servers });
+                }
             }
             state.idle_since = None;
             return;
@@ -174,8 +178,12 @@ fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<Vec<FileC
     let (record, min_copies) =
         (step.record, step.record.get_min_copy_count(step.controller.options.min_copies));
     // A sealed file is cheaper to read, and a write to that object would wait anyway.
-    let is_sealed = record.seal_state == SealState::Sealed;
-    if let Some(object) = record.objects.iter().find(|object| is_sealed && object.write_set.is_read_only()) {
+    let is_sealed = record.seal_state == SealState::Sealed || record.get_clean_copy().is_some();
+    if let Some(object) = record
+        .objects
+        .iter()
+        .find(|object| (is_sealed && object.write_set.is_read_only()) || step.lacks_members(object))
+    {
         let reason =
             format!("object {} has replicas in fewer than {min_copies} available failure domains", object.id);
         return Err(MetadataError::Unavailable(reason));

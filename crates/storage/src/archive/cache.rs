@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use stripefs_archive::{Archive, CopyReader};
 use stripefs_layout::ArchiveCopyId;
 use stripefs_protocol::archive::{ArchiveError, TierConfiguration, TierIdentity};
-use tokio::sync::OnceCell;
+use tokio::sync::{Notify, OnceCell};
 
 use crate::node::Node;
 
@@ -23,7 +23,7 @@ struct Revision {
 }
 
 #[derive(Default)]
-pub(crate) struct ArchiveCache(Mutex<Option<Arc<Revision>>>);
+pub(crate) struct ArchiveCache(Mutex<Option<Arc<Revision>>>, Notify);
 
 impl ArchiveCache {
     pub fn get_revision(&self) -> u64 {
@@ -38,6 +38,26 @@ impl ArchiveCache {
         tracing::info!(location = ?configuration.location.to_string(), "using the archive tier");
         let revision = Revision { configuration, archive: OnceCell::new(), readers: Mutex::default() };
         *self.0.lock() = Some(Arc::new(revision));
+        self.1.notify_waiters();
+    }
+
+    /// Abandons `request` when the tier is configured anew, because the old location may never answer.
+    pub async fn run_until_reconfigured<T, E: From<ArchiveError>>(
+        &self,
+        request: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        tokio::select! {
+            biased;
+            () = self.1.notified() => Err(ArchiveError::Unavailable("it has just been configured anew".into()).into()),
+            result = request => result,
+        }
+    }
+
+    /// Makes the next reader of `copy` send its own request, if the one for the manifest is unanswered.
+    pub fn forget_pending_reader(&self, copy: ArchiveCopyId) {
+        if let Ok(current) = self.get_current(0) {
+            current.readers.lock().retain(|(id, cell)| *id != copy || cell.initialized());
+        }
     }
 
     fn get_current(&self, min_revision: u64) -> Result<Arc<Revision>, ArchiveError> {

@@ -3,19 +3,22 @@
 mod cache;
 mod upload;
 
+use std::any::TypeId;
 use std::sync::Arc;
 
 pub(crate) use cache::ArchiveCache;
 use stripefs_archive::{COPIES_PER_GROUP, Manifest};
 use stripefs_layout::ArchiveCopyId;
 use stripefs_protocol::Call;
-use stripefs_protocol::archive::{AccessTier, ChunkRun, ListChunks, ListCopies, ProbeTier, TierAction};
+use stripefs_protocol::archive::{
+    AccessTier, ChunkRun, ListChunks, ListCopies, ProbeTier, TierAction, UploadChunk, UploadOutcome,
+};
 use stripefs_protocol::backup::{AccessBackups, BackupId, FindNewestBackup};
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::Responder;
-pub(crate) use upload::upload_chunk;
 
 use crate::node::Node;
+use crate::target::Target;
 
 /// Answers a call from a task of its own.
 pub(crate) fn spawn_call<C, F>(node: &Arc<Node>, call: C, responder: Responder, serve: fn(Arc<Node>, C) -> F)
@@ -23,8 +26,24 @@ where
     C: Call<Error = StorageError>,
     F: Future<Output = Result<C::Response, StorageError>> + Send + 'static,
 {
-    let response = serve(node.clone(), call);
-    node.runtime.spawn(async move { responder.respond::<C>(response.await) });
+    let (response, shared_node) = (serve(node.clone(), call), node.clone());
+    // A probe brings its own configuration.
+    let is_probe = TypeId::of::<C>() == TypeId::of::<ProbeTier>();
+    node.runtime.spawn(async move {
+        let result = if is_probe {
+            response.await
+        } else {
+            shared_node.archive.run_until_reconfigured(response).await
+        };
+        responder.respond::<C>(result)
+    });
+}
+
+pub(crate) async fn upload_chunk(
+    target: Arc<Target>,
+    call: UploadChunk,
+) -> Result<UploadOutcome, StorageError> {
+    target.node.archive.run_until_reconfigured(upload::upload_chunk(target.clone(), call)).await
 }
 
 pub(crate) async fn probe_tier(node: Arc<Node>, call: ProbeTier) -> Result<(), StorageError> {

@@ -10,7 +10,7 @@ use stripefs_coding::{ShardAccess, SliceError};
 use stripefs_flow::{Class, Flow};
 use stripefs_layout::{ObjectId, Piece};
 use stripefs_protocol::Call;
-use stripefs_protocol::archive::{UploadChunk, UploadOutcome};
+use stripefs_protocol::archive::{ArchiveError, UploadChunk, UploadOutcome};
 use stripefs_protocol::metadata::{LayoutGrant, Route};
 use stripefs_protocol::storage::{
     CopyPriority, MapObject, MapResponse, ObjectAccess, Read, ReadResponse, StorageError,
@@ -110,8 +110,15 @@ impl SealedFile<'_> {
             .upload_credits
             .acquire_credit(flow, (end - start).max(MIN_READ_COST_BYTES))
             .await;
-        let response =
-            self.call_primary(object, |access| Read { access, range: start..end, is_leased: false }).await?;
+        let read_range = |range| self.call_primary(object, |access| Read { access, range, is_leased: false });
+        let response = loop {
+            match read_range(start..end).await {
+                Err(SourceFailure(_, StorageError::Archive(ArchiveError::Fetching { offset }))) => {
+                    read_range(offset..offset.saturating_add(1)).await?
+                }
+                result => break result?,
+            };
+        };
         credit.complete_request();
         if !response.data.is_intact() {
             return Err(SourceFailure(object, StorageError::ChecksumMismatch));

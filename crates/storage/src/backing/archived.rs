@@ -2,8 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
 use stripefs_layout::{ArchiveCopyId, Stripe};
 use stripefs_protocol::Payload;
 use stripefs_protocol::archive::ArchiveError;
@@ -14,6 +17,10 @@ use super::source::{Pieces, Source};
 use crate::node::Node;
 
 const MAX_MAPPED_RANGE_COUNT: usize = 1024;
+/// A request is first repeated after this long, if the tier has answered no other meanwhile.
+const FIRST_REPETITION_DELAY: Duration = Duration::from_secs(8);
+/// From this delay on it is repeated in any case, because its own connection may be dead.
+const UNCONDITIONAL_REPETITION_DELAY: Duration = Duration::from_secs(32);
 
 pub(super) struct ArchiveSource {
     pub node: Arc<Node>,
@@ -28,6 +35,30 @@ fn convert_error(range: &Range<u64>, error: ArchiveError) -> StorageError {
 }
 
 impl ArchiveSource {
+    /// Returns the first answer to `send_request`, which it repeats at doubling intervals. The earlier attempts
+    /// continue, so a slow tier is not mistaken for a dead one.
+    async fn run_request<T, F: Future<Output = Result<T, ArchiveError>>>(
+        &self,
+        send_request: impl Fn() -> F,
+    ) -> Result<T, ArchiveError> {
+        let (node, mut delay) = (&self.node, FIRST_REPETITION_DELAY);
+        let mut attempts = FuturesUnordered::from_iter([send_request()]);
+        let wait_for_answer = async {
+            loop {
+                if let Ok(Some(result)) = node.runtime.run_with_timeout(delay, attempts.next()).await {
+                    return result;
+                } else if delay >= UNCONDITIONAL_REPETITION_DELAY
+                    || node.tier_window.check_silence(delay / 2).is_err()
+                {
+                    node.archive.forget_pending_reader(self.copy);
+                    attempts.push(send_request());
+                }
+                delay = delay.saturating_mul(2);
+            }
+        };
+        node.archive.run_until_reconfigured(wait_for_answer).await
+    }
+
     async fn map_stripe(&self, stripe: &Stripe, range: Range<u64>) -> Result<MapResponse, ArchiveError> {
         let reader = self.node.get_copy_reader(self.copy).await?;
         let Some(first) = stripe.find_owned_range(range.clone()) else {
@@ -47,13 +78,17 @@ impl Source for ArchiveSource {
         range: Range<u64>,
     ) -> BoxFuture<'a, Result<MapResponse, StorageError>> {
         Box::pin(async move {
-            self.map_stripe(stripe, range.clone()).await.map_err(|error| convert_error(&range, error))
+            self.run_request(|| self.map_stripe(stripe, range.clone()))
+                .await
+                .map_err(|error| convert_error(&range, error))
         })
     }
 
     fn read_data(&self, range: Range<u64>, _: CopyPriority) -> BoxFuture<'_, Result<Pieces, StorageError>> {
         Box::pin(async move {
-            let parts = async { self.node.get_copy_reader(self.copy).await?.read_data(range.clone()).await };
+            let parts = self.run_request(|| async {
+                self.node.get_copy_reader(self.copy).await?.read_data(range.clone()).await
+            });
             let parts = parts.await.map_err(|error| convert_error(&range, error))?;
             Ok(parts.into_iter().map(|(offset, data)| (offset, Payload::new(data))).collect())
         })

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use stripefs_flow::Credit;
 use stripefs_layout::{Epoch, Generation, intersect_ranges, subtract_ranges};
+use stripefs_protocol::backing::BackingSource;
 use stripefs_protocol::history::Mutation;
 use stripefs_protocol::storage::{CopyPriority, MutateResponse, StorageError};
 use stripefs_protocol::{Frame, Payload};
@@ -15,6 +16,7 @@ use stripefs_replication::{Request, RequestKind};
 use stripefs_rpc::Responder;
 use tokio::sync::{SetOnce, oneshot};
 
+use super::detached::RETENTION_TIME;
 use super::source::Pieces;
 use super::{BackedObject, list_overlaps, read_replica};
 use crate::client_requests::{Continuation, Token, respond_with_error};
@@ -35,6 +37,8 @@ pub(super) struct Chunk {
     is_awaited: SetOnce<()>,
     /// Set when the background fill depends on the chunk being stored.
     is_required: SetOnce<()>,
+    /// Set when a large read is told to return for it.
+    pub is_deferred: SetOnce<()>,
     /// Includes the backing's data for every byte that was unfilled when the fetch began, or is later.
     pub fetched: SetOnce<Result<Pieces, StorageError>>,
     /// Set once the fills are committed.
@@ -45,6 +49,8 @@ pub(super) struct Chunk {
 pub(super) struct ChunkTable {
     /// The chunks that are being fetched or stored, by their offset.
     running: BTreeMap<u64, Arc<Chunk>>,
+    /// The chunks that were not stored, and for which a read will return.
+    retained: BTreeMap<u64, Arc<Chunk>>,
     /// The last fill found no space. Until the background fill succeeds again, reads store nothing.
     is_full: bool,
     unstored_piece_count: usize,
@@ -53,6 +59,10 @@ pub(super) struct ChunkTable {
 impl ChunkTable {
     pub fn is_backlogged(&self) -> bool {
         self.running.len() > MAX_UNSTORED_CHUNK_COUNT
+    }
+
+    pub fn release_chunk(&mut self, offset: u64) {
+        self.retained.remove(&offset);
     }
 
     /// Returns whether a chunk that only a reader has asked for is stored too.
@@ -96,6 +106,9 @@ impl BackedObject {
         mut credit: Option<Credit>,
     ) -> Arc<Chunk> {
         let mut table = self.chunks.lock();
+        if let Some(chunk) = table.retained.get(&range.start).filter(|_| priority == CopyPriority::Blocking) {
+            return chunk.clone();
+        }
         let is_running = table.running.contains_key(&range.start);
         let chunk = table.running.entry(range.start).or_default().clone();
         drop(table);
@@ -120,19 +133,41 @@ impl BackedObject {
             _ = shared_chunk.fetched.set(fetched.clone());
             // A smaller window would not shorten the backing's latency.
             credit.iter_mut().for_each(Credit::restart_timer);
-            let skips_store =
-                shared_chunk.is_required.get().is_none() && !object.chunks.lock().stores_reads();
             let stored = match fetched {
-                Ok(_) if skips_store => Err(StorageError::NotReady),
+                Ok(pieces)
+                    if !shared_chunk.is_required.initialized() && !object.admit_read_pieces(&pieces) =>
+                {
+                    Err(StorageError::NotReady)
+                }
                 Ok(pieces) => object.store_pieces(pieces, priority).await,
                 Err(error) => Err(error),
             };
-            object.chunks.lock().running.remove(&range.start);
             let is_stored = stored.is_ok();
+            let is_retained = {
+                let mut table = object.chunks.lock();
+                let is_retained = shared_chunk.is_deferred.initialized()
+                    && !matches!(stored, Ok(()) | Err(StorageError::Archive(_)));
+                let ended = table.running.remove_entry(&range.start).filter(|_| is_retained);
+                table.retained.extend(ended);
+                is_retained
+            };
             _ = shared_chunk.stored.set(stored);
             credit.filter(|_| is_stored).into_iter().for_each(Credit::complete_request);
+            if is_retained {
+                drop(shared_chunk);
+                object.target.node.runtime.sleep(RETENTION_TIME).await;
+                object.chunks.lock().release_chunk(range.start);
+            }
         });
         chunk
+    }
+
+    /// Returns whether `pieces`, which only a reader has asked for, are stored. A restripe has reserved its space, but
+    /// a restore starts without any.
+    fn admit_read_pieces(&self, pieces: &Pieces) -> bool {
+        let length = pieces.iter().map(|(_, payload)| payload.data.len() as u64).sum();
+        let is_reserved = matches!(self.source.lock().0, BackingSource::Objects(_));
+        self.chunks.lock().stores_reads() && (is_reserved || self.target.growth_budget.charge_bytes(length))
     }
 
     async fn fetch_chunk(
@@ -182,7 +217,7 @@ impl BackedObject {
         Ok(pieces)
     }
 
-    pub(super) async fn fetch_ranges(
+    async fn fetch_ranges(
         &self,
         ranges: &[Range<u64>],
         priority: CopyPriority,

@@ -11,7 +11,7 @@ use stripefs_flow::{CreditPool, Flow, TokenBucket};
 use stripefs_layout::{Generation, MIB, intersect_ranges};
 use stripefs_protocol::backing::{FillObject, FillStatus};
 use stripefs_protocol::history::{Data, Mutation};
-use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::storage::{MapResponse, StorageError};
 
 use super::chunks::Chunk;
 use super::{BackedObject, FetchWindow, access_backing, read_replica};
@@ -20,6 +20,9 @@ use crate::target::Target;
 /// Half of a replica's tail, which leaves the other half to clients.
 const MAX_RUNNING_BYTES: u64 = 8 * MIB;
 const MAX_RUNNING_CHUNK_COUNT: usize = 32;
+/// A restore's call ends after this long, while its fetches continue. It holds credit of the leader's connection.
+const MAX_TIER_WAIT: Duration = Duration::from_secs(4);
+const TIER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The position of the fill. Every byte before the first of `chunks`, or else before `mapped_end`, is done.
 #[derive(Default)]
@@ -63,7 +66,15 @@ impl BackedObject {
         self.permits_inline.store(call.permits_inline, Ordering::Relaxed);
         cursor.mapped_end = cursor.mapped_end.max(backed_range.start);
         cursor.chunks.retain(|(range, _)| !intersect_ranges(range, &backed_range).is_empty());
-        let result = self.copy_chunks(&mut cursor, call, backed_range.end).await;
+        let copy = self.copy_chunks(&mut cursor, call, backed_range.end);
+        let result = match self.get_source().get_window() {
+            Some(window) => {
+                window.check_silence(TIER_SILENCE_TIMEOUT)?;
+                let result = self.target.node.runtime.run_with_timeout(MAX_TIER_WAIT, copy).await;
+                result.unwrap_or_else(|_| Ok(window.check_silence(TIER_SILENCE_TIMEOUT)?))
+            }
+            None => copy.await,
+        };
         let end = cursor.chunks.front().map_or(cursor.mapped_end, |(range, _)| range.start);
         if end > backed_range.start {
             self.commit_fill(Mutation::AdvanceFill { end }, Generation::default()).await?;
@@ -127,8 +138,19 @@ impl BackedObject {
         }
     }
 
-    async fn map_chunks(&self, cursor: &mut FillCursor, end: u64) -> Result<(), StorageError> {
-        let page = self.get_source().map_data(&self.stripe, cursor.mapped_end..end).await?;
+    async fn map_chunks(self: &Arc<Self>, cursor: &mut FillCursor, end: u64) -> Result<(), StorageError> {
+        let page = match self.map_source(cursor.mapped_end..end).await {
+            // The copy of the next chunk succeeds if all of it has been overwritten, and else reports the loss.
+            Err(StorageError::BackingLost { .. }) if self.get_source().get_window().is_some() => {
+                let chunk = self.list_chunks(cursor.mapped_end..end).next();
+                let chunk = chunk.map(|chunk| intersect_ranges(&chunk, &(cursor.mapped_end..end)));
+                MapResponse {
+                    end: chunk.as_ref().map_or(end, |chunk| chunk.end),
+                    data_ranges: Vec::from_iter(chunk),
+                }
+            }
+            result => result?,
+        };
         let mut chunks = Vec::<(Range<u64>, u64)>::new();
         for data in page.data_ranges {
             for chunk in self.list_chunks(data.clone()) {

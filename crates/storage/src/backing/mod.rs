@@ -6,6 +6,7 @@
 mod archived;
 mod chunks;
 mod coded;
+mod detached;
 mod fill;
 mod frozen;
 mod frozen_replicas;
@@ -25,11 +26,12 @@ use stripefs_engine::{Store, StoreError};
 use stripefs_layout::{ObjectId, ReplicaId, Stripe, intersect_ranges};
 use stripefs_protocol::backing::{Backing, BackingSource};
 use stripefs_protocol::metadata::Problem;
-use stripefs_protocol::storage::{Configure, StorageError};
+use stripefs_protocol::storage::{Configure, MapResponse, StorageError};
 pub(crate) use window::FetchWindow;
 
 use self::coded::ShardRoutes;
-use self::source::{Source, open_source};
+use self::detached::DetachedRequests;
+use self::source::{Pieces, Source, open_source};
 use crate::driver::Driver;
 use crate::target::Target;
 
@@ -51,6 +53,9 @@ pub(crate) struct BackedObject {
     chunks: Mutex<chunks::ChunkTable>,
     /// One for each fill that is queued or uncommitted.
     fill_slots: tokio::sync::Semaphore,
+    source_maps: DetachedRequests<MapResponse>,
+    /// Of the parts of chunks whose other bytes are lost.
+    source_reads: DetachedRequests<Pieces>,
     read_streams: Mutex<read::ReadStreams>,
     /// Locked for the duration of a `FillObject` call.
     fill_cursor: tokio::sync::Mutex<fill::FillCursor>,
@@ -91,6 +96,8 @@ impl Driver {
                     source: Mutex::new((source, opened)),
                     chunks: Mutex::default(),
                     fill_slots: tokio::sync::Semaphore::new(chunks::MAX_RUNNING_FILL_COUNT),
+                    source_maps: DetachedRequests::new(),
+                    source_reads: DetachedRequests::new(),
                     read_streams: Mutex::default(),
                     fill_cursor: tokio::sync::Mutex::default(),
                 }));
@@ -123,6 +130,26 @@ async fn access_backing<T, F: Future<Output = Result<T, StorageError>>>(
 impl BackedObject {
     fn get_source(&self) -> Arc<dyn Source> {
         self.source.lock().1.clone()
+    }
+
+    /// Fails instead of waiting for a silent tier. `request` must continue elsewhere when it is dropped.
+    async fn wait_for_source<T>(
+        &self,
+        request: impl Future<Output = Result<T, StorageError>>,
+    ) -> Result<T, StorageError> {
+        match self.get_source().get_window() {
+            Some(window) => window.wait_for_fetch(request).await?,
+            None => request.await,
+        }
+    }
+
+    async fn map_source(self: &Arc<Self>, range: Range<u64>) -> Result<MapResponse, StorageError> {
+        let (object, mapped_range) = (self.clone(), range.clone());
+        let request = async move { object.get_source().map_data(&object.stripe, mapped_range).await };
+        match self.get_source().get_window() {
+            Some(_) => self.source_maps.join_request(&self.target.node, range, request).await,
+            None => request.await,
+        }
     }
 }
 

@@ -3,11 +3,14 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stripefs_engine::{MappedRange, ReadOutput};
 use stripefs_layout::{MAX_FILE_SIZE, MIB, ReplicaId, intersect_ranges, merge_ranges, subtract_ranges};
+use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::storage::{CopyPriority, MapResponse, ReadResponse, StorageError};
 
+use super::chunks::Chunk;
 use super::source::Pieces;
 use super::{BackedObject, access_backing, list_overlaps};
 use crate::references::InlineBuffer;
@@ -15,6 +18,9 @@ use crate::target::Target;
 
 const MAX_STREAM_COUNT: usize = 64;
 const MAX_READ_AHEAD_BYTES: u64 = 8 * MIB;
+/// A longer read takes memory and credit that other files' I/O needs, so it waits for the tier only briefly.
+const MAX_WAITING_READ_BYTES: u64 = 4096;
+const LARGE_READ_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// For each recent reader, the chunks in which it faults next if it is sequential, and the bytes that it
 /// has then consumed.
@@ -50,21 +56,68 @@ pub(crate) async fn read_unfilled(
     unfilled_ranges: Vec<Range<u64>>,
 ) -> Result<FetchedData, StorageError> {
     access_backing(target, replica, |object| async move {
-        match object.fault_chunks(&unfilled_ranges).await {
+        let is_large =
+            unfilled_ranges.iter().map(|range| range.end - range.start).sum::<u64>() > MAX_WAITING_READ_BYTES;
+        let result = match object.fault_chunks(&unfilled_ranges, is_large).await {
             // The lost bytes may be in a part of a chunk that this read does not need.
-            Err(StorageError::BackingLost { .. }) => {
-                object.fetch_ranges(&unfilled_ranges, CopyPriority::Blocking).await
-            }
+            Err(StorageError::BackingLost { .. }) => object.fetch_parts(&unfilled_ranges).await,
             result => result,
+        };
+        if is_large && result.is_ok() {
+            let chunks = unfilled_ranges.iter().flat_map(|range| object.list_chunks(range.clone()));
+            chunks.for_each(|chunk| object.chunks.lock().release_chunk(chunk.start));
         }
-        .map(FetchedData)
+        result.map(FetchedData)
     })
     .await
 }
 
 impl BackedObject {
-    async fn fault_chunks(self: &Arc<Self>, ranges: &[Range<u64>]) -> Result<Pieces, StorageError> {
-        let mut ranges: Vec<_> = ranges.iter().flat_map(|range| self.list_chunks(range.clone())).collect();
+    async fn fetch_parts(&self, ranges: &[Range<u64>]) -> Result<Pieces, StorageError> {
+        let mut pieces = Vec::new();
+        for range in ranges {
+            let (source, read_range) = (self.get_source(), range.clone());
+            let request = async move { source.read_data(read_range, CopyPriority::Blocking).await };
+            pieces.extend(match self.get_source().get_window() {
+                Some(_) => {
+                    self.wait_for_source(self.source_reads.join_request(
+                        &self.target.node,
+                        range.clone(),
+                        request,
+                    ))
+                    .await?
+                }
+                None => request.await?,
+            });
+        }
+        Ok(pieces)
+    }
+
+    /// Fails with the first byte of `unfilled_ranges` that is not fetched soon. `chunks` are those of `ranges`.
+    async fn defer_slow_read(
+        &self,
+        unfilled_ranges: &[Range<u64>],
+        ranges: &[Range<u64>],
+        chunks: &[Arc<Chunk>],
+    ) -> Result<(), ArchiveError> {
+        let fetches = futures::future::join_all(chunks.iter().map(|chunk| chunk.fetched.wait()));
+        _ = self.target.node.runtime.run_with_timeout(LARGE_READ_TIMEOUT, fetches).await;
+        let mut pending = ranges.iter().zip(chunks).filter(|(_, chunk)| !chunk.fetched.initialized());
+        let Some(part) = pending.find_map(|(range, _)| list_overlaps(unfilled_ranges, range.clone()).next())
+        else {
+            return Ok(());
+        };
+        chunks.iter().for_each(|chunk| _ = chunk.is_deferred.set(()));
+        Err(ArchiveError::Fetching { offset: part.start })
+    }
+
+    async fn fault_chunks(
+        self: &Arc<Self>,
+        unfilled_ranges: &[Range<u64>],
+        is_large: bool,
+    ) -> Result<Pieces, StorageError> {
+        let mut ranges: Vec<_> =
+            unfilled_ranges.iter().flat_map(|range| self.list_chunks(range.clone())).collect();
         ranges.dedup();
         let window = self.get_source().get_window();
         let is_backlogged = self.chunks.lock().is_backlogged();
@@ -72,12 +125,16 @@ impl BackedObject {
             .iter()
             .map(|range| self.start_chunk(range.clone(), CopyPriority::Blocking, None))
             .collect();
-        if !is_backlogged && self.chunks.lock().stores_reads() {
+        let is_repeated = chunks.iter().any(|chunk| chunk.is_deferred.initialized());
+        if !is_backlogged && !is_repeated && self.chunks.lock().stores_reads() {
             let is_permitted =
                 |_: &Range<u64>| window.as_ref().is_none_or(|window| window.permits_read_ahead());
             for range in self.plan_read_ahead(&ranges).into_iter().take_while(is_permitted) {
                 self.start_chunk(range, CopyPriority::Blocking, None);
             }
+        }
+        if is_large && window.is_some() {
+            self.defer_slow_read(unfilled_ranges, &ranges, &chunks).await?;
         }
         let mut pieces = Vec::new();
         for chunk in chunks {
@@ -127,7 +184,7 @@ pub(crate) async fn complete_map(
     let mut ranges: Vec<_> = runs.into_iter().filter(|run| !run.is_tombstone).map(|run| run.range).collect();
     if let Some((first, last)) = unfilled_ranges.first().zip(unfilled_ranges.last()) {
         let map_source = |object: Arc<BackedObject>| async move {
-            object.get_source().map_data(&object.stripe, first.start..last.end).await
+            object.wait_for_source(object.map_source(first.start..last.end)).await
         };
         let page = access_backing(target, replica, map_source).await?;
         if page.end < last.end {

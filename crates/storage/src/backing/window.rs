@@ -33,6 +33,7 @@ struct State {
     window_bytes: f64,
     running_bytes: u64,
     min_latency: Option<Duration>,
+    /// Or the start of the first running fetch, if that is later.
     last_end_time: BootTime,
 }
 
@@ -97,14 +98,18 @@ impl FetchWindow {
         loop {
             match self.runtime.run_with_timeout(SILENCE_TIMEOUT, &mut fetch).await {
                 Ok(output) => return Ok(output),
-                Err(_)
-                    if self.runtime.get_boot_time() - self.state.lock().last_end_time < SILENCE_TIMEOUT => {}
-                Err(_) => {
-                    let reason = format!("it has answered no request for {SILENCE_TIMEOUT:?}");
-                    return Err(ArchiveError::Unavailable(reason).into());
-                }
+                Err(_) => self.check_silence(SILENCE_TIMEOUT)?,
             }
         }
+    }
+
+    /// Fails if fetches are running, and none has ended for `duration`.
+    pub(super) fn check_silence(&self, duration: Duration) -> Result<(), ArchiveError> {
+        let state = self.state.lock();
+        if state.running_bytes > 0 && self.runtime.get_boot_time() - state.last_end_time >= duration {
+            return Err(ArchiveError::Unavailable(format!("it has answered no request for {duration:?}")));
+        }
+        Ok(())
     }
 
     /// Read-ahead may use a second window, which puts it ahead of the fill.
@@ -117,6 +122,9 @@ impl FetchWindow {
         let mut state = self.state.lock();
         if state.running_bytes == 0 && start_time - state.last_end_time > IDLE_TIMEOUT {
             *state = State::default();
+        }
+        if state.running_bytes == 0 {
+            state.last_end_time = start_time;
         }
         state.running_bytes += size;
         drop(state);

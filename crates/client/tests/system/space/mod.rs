@@ -322,6 +322,12 @@ async fn a_released_file_that_does_not_fit_is_readable_and_restored_once_it_fits
     assert_records(&file, RECORD_BYTES).await;
     sleep_seconds(30).await;
     assert!(setup.list_stored_bytes().iter().sum::<u64>() < 80 * MIB, "{:?}", setup.list_stored_bytes());
+    for offset in (0..32 * MIB).step_by(MIB as usize) {
+        file.read_at(offset, MIB as usize).await.unwrap();
+        sleep_seconds(1).await;
+    }
+    // One of the four servers is headroom.
+    assert!(setup.list_stored_bytes().iter().sum::<u64>() < 100 * MIB, "{:?}", setup.list_stored_bytes());
     filler.set_size(0).await.unwrap();
     sleep_seconds(30).await;
     assert_eq!(setup.list_stored_bytes().iter().sum::<u64>(), 64 * MIB);
