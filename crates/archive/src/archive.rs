@@ -77,7 +77,7 @@ impl Archive {
         decode_document::<String>(&key, &marker).map(drop)
     }
 
-    async fn check_presence(&self) -> Result<()> {
+    pub(crate) async fn check_presence(&self) -> Result<()> {
         self.tier.check_presence(&self.id.to_string()).await
     }
 

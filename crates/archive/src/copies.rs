@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stripefs_layout::ArchiveCopyId;
-use stripefs_protocol::archive::{ArchiveCopy, ChunkRun, ManifestUpdate};
+use stripefs_protocol::archive::{ArchiveCopy, ChunkRun};
 
 use crate::blocks::get_stored_length;
 use crate::manifest::create_corruption_error;
@@ -15,14 +15,6 @@ impl Archive {
         let manifest =
             self.read_object(&key, None, |data| Manifest::decode_manifest(&key, copy, data)).await?;
         Ok(CopyReader::new(self.clone(), manifest))
-    }
-
-    /// Writes nothing if the manifest is up to date.
-    pub async fn update_manifest(&self, copy: ArchiveCopyId, update: ManifestUpdate) -> Result<()> {
-        let reader = self.open_copy(copy).await?;
-        let mut manifest = reader.get_manifest().clone();
-        manifest.apply_update(update);
-        if manifest == *reader.get_manifest() { Ok(()) } else { self.write_manifest(manifest).await }
     }
 
     /// Returns the chunks with data. Fails if the manifest describes another file size or chunk size.

@@ -12,6 +12,7 @@ mod copies;
 mod manifest;
 mod reader;
 mod tier;
+mod updates;
 
 pub use archive::{Archive, COPIES_PER_GROUP};
 pub use backups::{Backup, BackupDirectory};

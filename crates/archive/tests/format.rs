@@ -6,8 +6,10 @@ use std::{fs, iter};
 
 use bytes::Bytes;
 use stripefs_archive::{Archive, Manifest, get_chunk_range, open_tier};
-use stripefs_layout::{ArchiveCopyId, KIB, MAX_FILE_SIZE};
-use stripefs_protocol::archive::{ArchiveCopy, ArchiveError, ArchiveId, FileDescription, TierLocation};
+use stripefs_layout::{ArchiveCopyId, KIB, MAX_FILE_SIZE, Timestamp};
+use stripefs_protocol::archive::{
+    ArchiveCopy, ArchiveError, ArchiveId, FileDescription, ManifestUpdate, TierLocation,
+};
 use tempfile::TempDir;
 
 const CHUNK_SIZE: u64 = 256 * KIB;
@@ -181,4 +183,21 @@ async fn a_deletion_also_removes_interrupted_writes() {
     }
     assert_eq!(fixture.archive.list_copies(1).await.unwrap(), []);
     fixture.archive.check_marker().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_delayed_update_undoes_no_later_one_and_none_overwrites_the_manifest() {
+    let fixture = Fixture::store_dense_copy().await;
+    let manifest = fs::read(fixture.get_path("manifest")).unwrap();
+    for (seconds, mode) in [(1, 0o640), (3, 0o600), (2, 0o644)] {
+        let change_time = Timestamp { seconds, nanoseconds: 0 };
+        let update = ManifestUpdate { change_time, uid: 1, gid: 1, mode, archived_as: None, label: None };
+        fixture.archive.update_manifest(COPY_ID, update).await.unwrap();
+    }
+    assert_eq!(
+        fixture.archive.open_updated_copy(COPY_ID).await.unwrap().get_manifest().description.mode,
+        0o600
+    );
+    assert_eq!(fs::read(fixture.get_path("manifest")).unwrap(), manifest);
+    assert_eq!(fs::read_dir(fixture.get_path("updates")).unwrap().count(), 1);
 }

@@ -172,8 +172,10 @@ pub struct CopyLabel {
 }
 
 /// What has changed about a file since its manifest was written.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ManifestUpdate {
+    /// Of the inode. It orders `uid`, `gid` and `mode`.
+    pub change_time: Timestamp,
     pub uid: u32,
     pub gid: u32,
     pub mode: u16,
@@ -246,6 +248,8 @@ pub enum TierAction {
     CheckCopy(ArchiveCopyId),
     DeleteCopy(ArchiveCopyId),
     UpdateManifest(ArchiveCopyId, Box<ManifestUpdate>),
+    /// The same, but only if the manifest has another label.
+    UpdateLabel(ArchiveCopyId, Box<ManifestUpdate>),
 }
 
 /// Idempotent.

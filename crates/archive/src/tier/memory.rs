@@ -28,6 +28,7 @@ pub struct TierFaults {
 struct State {
     objects: BTreeMap<String, Bytes>,
     faults: TierFaults,
+    is_full: bool,
     read_bytes: u64,
     written_bytes: u64,
 }
@@ -48,12 +49,16 @@ impl MemoryTier {
         self.state.lock().faults = faults;
     }
 
+    pub fn set_full(&self, is_full: bool) {
+        self.state.lock().is_full = is_full;
+    }
+
     /// Gives `change` the objects, without delay or faults.
     pub fn with_objects<T>(&self, change: impl FnOnce(&mut BTreeMap<String, Bytes>) -> T) -> T {
         change(&mut self.state.lock().objects)
     }
 
-    /// Without manifests.
+    /// Without the updates of manifests, which their writer reads back.
     pub fn get_read_bytes(&self) -> u64 {
         self.state.lock().read_bytes
     }
@@ -84,6 +89,9 @@ impl MemoryTier {
 
 impl Tier for MemoryTier {
     fn write_object<'a>(&'a self, key: &'a str, mut data: Bytes) -> BoxFuture<'a, Result<()>> {
+        if self.state.lock().is_full {
+            return Box::pin(std::future::ready(Err(ArchiveError::Unavailable("no space is left".into()))));
+        }
         Box::pin(self.run_request(move |state| {
             if !state.objects.contains_key(key) && self.draw_event(state.faults.write_corruption_percent) {
                 let mut corrupt = data.to_vec();
@@ -105,7 +113,7 @@ impl Tier for MemoryTier {
             let (object, range) = (state.objects.get(key)?, range.unwrap_or(0..u64::MAX));
             let clamp = |offset: u64| offset.min(object.len() as u64) as usize;
             let data = object.slice(clamp(range.start)..clamp(range.end));
-            state.read_bytes += if key.ends_with("/manifest") { 0 } else { data.len() as u64 };
+            state.read_bytes += if key.ends_with("/update") { 0 } else { data.len() as u64 };
             Some(data)
         }))
     }

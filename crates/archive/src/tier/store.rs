@@ -27,6 +27,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_RETRY_COUNT: usize = 2;
 /// A file system that hangs must not take all blocking threads, which the server's own disks need too.
 const MAX_DIRECTORY_REQUEST_COUNT: usize = 64;
+/// Each request takes a connection, and a silent service must not take all file descriptors.
+const MAX_S3_REQUEST_COUNT: usize = 512;
 
 struct StoreTier {
     store: Box<dyn ObjectStore>,
@@ -74,7 +76,7 @@ pub fn open_tier(location: &TierLocation) -> Result<Arc<dyn Tier>> {
                 store,
                 directory: None,
                 keys: Some(keys.clone()),
-                request_slots: Semaphore::new(Semaphore::MAX_PERMITS),
+                request_slots: Semaphore::new(MAX_S3_REQUEST_COUNT),
             }))
         }
     }

@@ -68,10 +68,6 @@ impl LayoutSummary {
         Self { owner, server_count, components: components.collect(), groups: groups.collect(), record }
     }
 
-    pub fn has_object(&self, object: ObjectId) -> bool {
-        self.components.iter().any(|component| component.get_ids().contains(&object))
-    }
-
     /// `change_time` is the inode's, and orders the changes of the owner.
     pub fn encode_label(&self, change_time: Timestamp) -> FileLabel {
         let version = (self.record.generation, self.record.revision, change_time);

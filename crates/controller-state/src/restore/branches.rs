@@ -6,10 +6,11 @@
 use std::borrow::Cow;
 
 use stripefs_consensus::StoreError;
+use stripefs_layout::ObjectId;
 use stripefs_protocol::inventory::{FileLabel, InventoryContent};
 
 use super::objects::find_objects;
-use super::{FileEvidence, RestoredDisks};
+use super::{FileEvidence, MIN_SKIPPED_ID_COUNT, RestoredDisks};
 use crate::record::{FileOwner, FileRecord, LayoutSummary};
 
 /// Returns `evidence` without the labels and manifests that were written in `branch`.
@@ -30,6 +31,15 @@ fn omit_branch(evidence: &FileEvidence, branch: u64) -> FileEvidence {
     evidence
 }
 
+/// Returns whether `label` has `object`, or one that was allocated after it with no restore in between.
+fn descends_from(label: &LayoutSummary, object: ObjectId) -> bool {
+    label
+        .components
+        .iter()
+        .map(|component| component.get_ids())
+        .any(|ids| object < ids.end && ids.start.0.saturating_sub(object.0) < MIN_SKIPPED_ID_COUNT)
+}
+
 /// Returns the evidence to restore the file from, and whether the other branch may have changes that it lacks.
 pub(super) fn select_branch<'a>(
     backup: &FileRecord,
@@ -45,7 +55,7 @@ pub(super) fn select_branch<'a>(
     let original = original.unwrap_or_else(|| LayoutSummary::new(backup, FileOwner::default(), 0));
     let continued =
         evidence.decode_newest_label()?.filter(|label| label.record.generation.get_branch() == branch);
-    let is_continued = |object| continued.as_ref().is_some_and(|label| label.has_object(object));
+    let is_continued = |object| continued.as_ref().is_some_and(|label| descends_from(label, object));
     let loss = disks.assess_loss(&continued.as_ref().unwrap_or(&original).record, backup);
 
     let mut objects = find_objects(&original.components, &earlier);

@@ -2,6 +2,8 @@
 
 use std::cmp::Ordering;
 
+use stripefs_layout::Timestamp;
+
 use super::{FileEvidence, FoundCopy};
 use crate::record::archive::StoredCopy;
 use crate::record::{BackingRecord, FileRecord, SourceRecord};
@@ -32,6 +34,10 @@ impl<'a> NewestCopy<'a> {
             order => order,
         };
         Some(Self { found, stored, order })
+    }
+
+    pub fn get_modification_time(&self) -> Option<Timestamp> {
+        self.found.manifest.as_ref().map(|(_, description)| description.modification_time)
     }
 
     /// Makes `record`, which has no objects, that of a file that was released to this copy.

@@ -112,10 +112,14 @@ fn rebuild_record(
     let copy = NewestCopy::find_copy(record, evidence);
     if let Some(copy) = &copy {
         let is_backing = record.is_released() && record.get_backing_copy() == Some(copy.stored.copy.id);
+        // Times order nothing, but the same one to the nanosecond identifies the version that was archived.
+        let write_times = objects.iter().filter_map(|object| object.get_newest_history()?.modification_time);
+        let modification_time = write_times.chain([record.modification_time]).max();
         let (replaces_record, is_current) = match copy.order {
             Some(Ordering::Greater) => (true, true),
             _ if is_backing => (false, true),
             Some(Ordering::Equal) => (are_objects_freed || is_behind(record.generation), true),
+            None if copy.get_modification_time() == modification_time => (are_objects_freed, true),
             Some(Ordering::Less) => (are_all_objects_gone, false),
             None => {
                 (are_objects_freed || objects.iter().any(|object| lacks_member(&object)), are_objects_freed)

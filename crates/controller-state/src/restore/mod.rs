@@ -15,3 +15,6 @@ pub use evidence::{FileEvidence, FoundCopy, HighestIds};
 pub use file::{FileOutcome, restore_file};
 pub use loss::RestoredDisks;
 pub use membership::{AbsentServers, ServerReport, find_newest_membership, restore_membership};
+
+/// A month of 25,000 allocations a second. A restore skips up to twice as many IDs, so that two restores differ.
+pub const MIN_SKIPPED_ID_COUNT: u64 = 1 << 36;

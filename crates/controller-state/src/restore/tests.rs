@@ -141,7 +141,11 @@ fn a_returned_replica_that_an_earlier_restore_has_bypassed_is_not_referenced_for
 
 #[test]
 fn a_copy_without_a_generation_is_doubtful_beside_a_replica_whose_peer_is_lost() {
-    let (outcome, record) = restore_replicas(&create_summary(1, false), &[(1, 3, [1, 2])], true, 1);
+    let mut summary = create_summary(1, false);
+    let (outcome, record) = restore_replicas(&summary, &[(1, 3, [1, 2])], true, 1);
+    assert_eq!((outcome, record.is_released()), (FileOutcome::Rebuilt, false), "it has the replica's time");
+    summary.record.modification_time.seconds += 1;
+    let (outcome, record) = restore_replicas(&summary, &[(1, 3, [1, 2])], true, 1);
     assert_eq!((outcome, record.is_released()), (FileOutcome::Outdated, true));
 }
 
@@ -197,4 +201,26 @@ fn a_removed_server_is_a_lost_domain_unless_it_was_empty() {
             );
         }
     });
+}
+
+#[test]
+fn a_returned_object_is_no_other_history_if_it_was_replaced_before_the_earlier_restore() {
+    let create_entry = |object: u64, generation| {
+        let mut summary = create_summary(1, false);
+        (summary.components[0].first_object, summary.record.generation) = (ObjectId(object), generation);
+        let (replica, label) = (ReplicaId(object), summary.encode_label(Timestamp::default()));
+        let inventory = ObjectInventory { object: ObjectId(object), label, ..ObjectInventory::default() };
+        let content = InventoryContent::Object(Box::new(inventory));
+        (TargetId(0), InventoryEntry { file: FILE, replica, stored_bytes: 1, content })
+    };
+    let (backup, generation) = (FileRecord::new(&Striping::default(), Timestamp::default()), Generation(5));
+    for (successor, has_diverged) in [(2, false), (2 + MIN_SKIPPED_ID_COUNT, true)] {
+        let replicas =
+            vec![create_entry(1, generation), create_entry(successor, generation.get_next_branch_start())];
+        let evidence = FileEvidence { replicas, copies: Vec::new() };
+        assert_eq!(
+            branches::select_branch(&backup, &evidence, &RestoredDisks::default()).unwrap().1,
+            has_diverged
+        );
+    }
 }

@@ -184,7 +184,7 @@ impl Job {
         if let Some(copy) = record.get_clean_copy()
             && self.verify_copy(copy).await?.is_none()
         {
-            self.retry_step(|| self.controller.update_manifest(self.file, Some(&description))).await?;
+            self.controller.update_or_queue_manifest(self.file, Some(description)).await;
             return self.apply_change(JobChange::End(MigrationPhase::Finished)).await;
         }
         if record.is_released() {
@@ -217,10 +217,10 @@ impl Job {
         if let Some(error) = self.verify_copy(copy).await? {
             return Err(JobError::Aborted(format!("{error}; archive the file again")));
         }
+        // The release deletes the objects' labels.
+        self.controller.update_or_queue_manifest(self.file, None).await;
         self.retry_step(|| async {
             self.find_releasable_copy()?;
-            // The release deletes the objects' labels.
-            self.controller.update_manifest(self.file, None).await?;
             let mut grant = self.fetch_grant(Vec::new()).await?;
             let lost_objects =
                 Vec::from_iter(grant.routes.extract_if(.., |route| route.is_lost).map(|route| route.object));

@@ -21,7 +21,9 @@ use stripefs_controller_state::record::tables::{
     ARCHIVE_COPIES, FILES, RESTORED_BACKUPS, RETIRED_COPIES, REVOKED_NAMES, TIER,
 };
 pub use stripefs_controller_state::restore::{AbsentServers, FileOutcome, FoundCopy};
-use stripefs_controller_state::restore::{HighestIds, ServerReport, restore_membership};
+use stripefs_controller_state::restore::{
+    HighestIds, MIN_SKIPPED_ID_COUNT, ServerReport, restore_membership,
+};
 use stripefs_layout::{ArchiveCopyId, FileId};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::archive::{TierConfiguration, TierIdentity};
@@ -37,8 +39,6 @@ use crate::state::check_schema;
 use crate::state::sessions::end_session;
 use crate::state::tables::{CAPABILITY_KEY, LEADER_TERM, SESSIONS, update_counters};
 
-/// A month of 25,000 allocations a second. A restore skips up to twice as many IDs, so that two restores differ.
-const MIN_SKIPPED_ID_COUNT: u64 = 1 << 36;
 const ROWS_PER_TRANSACTION: usize = 4096;
 
 pub struct Restore {

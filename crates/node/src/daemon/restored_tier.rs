@@ -17,7 +17,7 @@ async fn describe_copy(
     archive: &Archive,
     id: ArchiveCopyId,
 ) -> Result<Option<(Option<FileId>, FoundCopy)>> {
-    let error = match archive.open_copy(id).await {
+    let error = match archive.open_updated_copy(id).await {
         Ok(reader) => {
             let Manifest { copy, description, label, chunks } = reader.get_manifest().clone();
             let run_bytes = chunks.iter().map(|run| {

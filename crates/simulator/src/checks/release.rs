@@ -51,7 +51,10 @@ async fn release_damaged_copy(
     };
     let directory = copy.id.to_string();
     let (key, original) = cluster.tier.with_objects(|objects| {
-        let keys = objects.keys().filter(|key| key.split('/').nth(2) == Some(&directory));
+        // An update of the manifest holds nothing that a read needs.
+        let keys = objects
+            .keys()
+            .filter(|key| key.split('/').nth(2) == Some(&directory) && !key.ends_with("/update"));
         let key = random.choose_item(&keys.cloned().collect::<Vec<_>>()).clone();
         let original = objects.remove(&key).expect("the key was listed");
         let (mut damaged, index) = (original.to_vec(), random.draw_number(0..original.len()));

@@ -62,6 +62,7 @@ pub(crate) async fn access_tier(node: Arc<Node>, call: AccessTier) -> Result<(),
             archive.write_manifest(Manifest { copy, description, label: Some(*label), chunks }).await
         }
         TierAction::UpdateManifest(copy, update) => archive.update_manifest(copy, *update).await,
+        TierAction::UpdateLabel(copy, update) => archive.update_label(copy, *update).await,
         TierAction::CheckCopy(copy) => archive.check_copy(copy).await,
         TierAction::DeleteCopy(copy) => archive.delete_copy(copy).await,
     }?)

@@ -17,10 +17,9 @@ use super::source::{Pieces, Source};
 use crate::node::Node;
 
 const MAX_MAPPED_RANGE_COUNT: usize = 1024;
-/// A request is first repeated after this long, if the tier has answered no other meanwhile.
-const FIRST_REPETITION_DELAY: Duration = Duration::from_secs(8);
-/// From this delay on it is repeated in any case, because its own connection may be dead.
-const UNCONDITIONAL_REPETITION_DELAY: Duration = Duration::from_secs(32);
+const POLL_INTERVAL: Duration = Duration::from_secs(4);
+/// A request is repeated from this age on although the tier answers others, because its own connection may be dead.
+const FIRST_REPETITION_AGE: Duration = Duration::from_secs(60);
 
 pub(super) struct ArchiveSource {
     pub node: Arc<Node>,
@@ -35,25 +34,32 @@ fn convert_error(range: &Range<u64>, error: ArchiveError) -> StorageError {
 }
 
 impl ArchiveSource {
-    /// Returns the first answer to `send_request`, which it repeats at doubling intervals. The earlier attempts
-    /// continue, so a slow tier is not mistaken for a dead one.
+    /// Returns the first answer to `send_request`, which it repeats after an outage. The earlier attempts continue,
+    /// so a slow tier is not mistaken for a dead one.
     async fn run_request<T, F: Future<Output = Result<T, ArchiveError>>>(
         &self,
         send_request: impl Fn() -> F,
     ) -> Result<T, ArchiveError> {
-        let (node, mut delay) = (&self.node, FIRST_REPETITION_DELAY);
+        let (node, mut age, mut repetition_age) = (&self.node, Duration::ZERO, FIRST_REPETITION_AGE);
         let mut attempts = FuturesUnordered::from_iter([send_request()]);
         let wait_for_answer = async {
             loop {
-                if let Ok(Some(result)) = node.runtime.run_with_timeout(delay, attempts.next()).await {
-                    return result;
-                } else if delay >= UNCONDITIONAL_REPETITION_DELAY
-                    || node.tier_window.check_silence(delay / 2).is_err()
+                if let Ok(Some(result)) = node.runtime.run_with_timeout(POLL_INTERVAL, attempts.next()).await
                 {
+                    return result;
+                }
+                age += POLL_INTERVAL;
+                let is_due = if node.tier_window.check_silence(2 * POLL_INTERVAL).is_err() {
+                    repetition_age = age;
+                    node.tier_window.claim_probe()
+                } else {
+                    age >= repetition_age
+                };
+                if is_due {
+                    repetition_age = FIRST_REPETITION_AGE.max(2 * age);
                     node.archive.forget_pending_reader(self.copy);
                     attempts.push(send_request());
                 }
-                delay = delay.saturating_mul(2);
             }
         };
         node.archive.run_until_reconfigured(wait_for_answer).await

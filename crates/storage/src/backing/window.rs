@@ -25,6 +25,8 @@ const MIN_TARGET_LATENCY: Duration = Duration::from_millis(100);
 const TARGET_LATENCY_FACTOR: f64 = 1.5;
 /// The fill gets one fetch in this time even if readers keep the window full.
 const MAX_FILL_DELAY: Duration = Duration::from_secs(1);
+/// A silent source gets one repeated request in this time, so that connections do not pile up.
+const PROBE_INTERVAL: Duration = Duration::from_secs(8);
 /// What was learned about the source is forgotten after this long without a fetch.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -35,6 +37,7 @@ struct State {
     min_latency: Option<Duration>,
     /// Or the start of the first running fetch, if that is later.
     last_end_time: BootTime,
+    next_probe_time: BootTime,
 }
 
 impl State {
@@ -110,6 +113,15 @@ impl FetchWindow {
             return Err(ArchiveError::Unavailable(format!("it has answered no request for {duration:?}")));
         }
         Ok(())
+    }
+
+    pub(super) fn claim_probe(&self) -> bool {
+        let (now, mut state) = (self.runtime.get_boot_time(), self.state.lock());
+        let is_due = now >= state.next_probe_time;
+        if is_due {
+            state.next_probe_time = now + PROBE_INTERVAL;
+        }
+        is_due
     }
 
     /// Read-ahead may use a second window, which puts it ahead of the fill.

@@ -97,6 +97,18 @@ fn an_object_in_glacier_refuses_a_release_and_fails_a_read_with_its_cause() {
 }
 
 #[test]
+fn setstripe_succeeds_right_after_the_release_of_an_open_file() {
+    let cluster = TestCluster::start(2, 1);
+    let expected = cluster.create_striped_file("file", "-c 1", MIB);
+    let file = cluster.open_file(0, "file");
+    for command in ["archive", "release", "setstripe -c 2 -S 256K"] {
+        cluster.run_command(&format!("{command} mnt/0/file"));
+    }
+    assert_content(&file, &expected);
+    assert_eq!(cluster.list_object_servers("file").len(), 2);
+}
+
+#[test]
 fn extraction_omits_no_file_that_was_archived_under_a_reused_path() {
     let (cluster, output) = (TestCluster::start(3, 1), tempfile::tempdir().unwrap());
     for name in ["first", "second"] {

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use stripefs_archive::{MemoryTier, TierOpener};
 use stripefs_protocol::archive::TierLocation;
 use stripefs_protocol::metadata::ConfigureTier;
 use stripefs_rpc::{Lane, Transport};
+use stripefs_runtime::{Runtime, VirtualEnvironment};
 use tokio::time::timeout;
 
 use super::*;
@@ -187,4 +189,36 @@ async fn a_released_file_is_readable_after_its_pool_has_shrunk_or_is_retired() {
         assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
         fixture.file.write_at(0, create_data(2, 1)).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_released_file_is_readable_although_one_server_lacks_the_tier() {
+    let mut fixture = Fixture::start().await;
+    fixture.archive_and_release().await;
+    sleep_seconds(10).await;
+    let striping = Striping::new(UNIT, StripeCount::All);
+    fixture.client.set_striping(ROOT, fixture.file.get_id(), Some(striping)).await.unwrap();
+    let broken_tier = MemoryTier::new(Runtime::new(VirtualEnvironment::new()));
+    broken_tier.set_faults(TierFaults { error_percent: 100, ..TierFaults::default() });
+    let opener = TierOpener::from_tier(Arc::new(broken_tier));
+    let disk = fixture.cluster.disks[0].take_snapshot();
+    fixture.cluster.restart_server_with(0, disk, |_, options| options.tier_opener = opener.clone()).await;
+    sleep_seconds(10).await;
+    assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
+    sleep_seconds(10).await;
+    assert_eq!(fixture.get_residency().await, Residency::Online);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_tier_prevents_neither_a_verification_nor_a_release() {
+    let fixture = Fixture::start().await;
+    fixture.run_action(ArchiveAction::Archive).await.unwrap();
+    fixture.cluster.tier.set_full(true);
+    let changes =
+        AttributeChanges { modification_time: Some(TimeChange::Now), ..AttributeChanges::default() };
+    fixture.client.set_attributes(ROOT, fixture.file.get_id(), changes, false).await.unwrap();
+    fixture.archive_and_release().await;
+    fixture.cluster.tier.set_full(false);
+    sleep_seconds(5).await;
+    assert!(fixture.list_objects().iter().any(|key| key.ends_with("/update")));
 }

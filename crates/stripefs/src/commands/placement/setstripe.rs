@@ -1,5 +1,7 @@
 //! `stripefs setstripe`.
 
+use std::time::Instant;
+
 use anyhow::{Result, ensure};
 use clap::{ArgMatches, Args};
 use futures::{StreamExt, stream};
@@ -10,6 +12,7 @@ use stripefs_cli_common::redundancy::RedundancyArguments;
 use stripefs_cli_common::server_list::ServerIds;
 use stripefs_layout::{Placement, ServerId, Striping};
 use stripefs_protocol::metadata::StripingReport;
+use stripefs_protocol::timing::{HEARTBEAT_INTERVAL, SESSION_TIMEOUT};
 
 #[derive(Args)]
 pub struct PlacementArguments {
@@ -95,12 +98,22 @@ async fn apply_striping(access: &FileAccess, location: &Location, striping: Opti
     {
         return Ok(());
     }
-    if let StripingReport::File { objects, .. } = access.get_striping(location).await? {
+    let deadline = Instant::now() + 2 * SESSION_TIMEOUT;
+    while let StripingReport::File { objects, layout, .. } = access.get_striping(location).await? {
         ensure!(striping.is_some(), "-d applies only to directories");
         ensure!(
-            objects.is_empty(),
+            layout.list_objects().next().is_none(),
             "the file has been written, so only `stripefs migrate -c/-S/-E` changes its striping"
         );
+        if objects.is_empty() {
+            break;
+        }
+        // The objects of a file that was just released remain until no session holds its old layout.
+        ensure!(
+            Instant::now() < deadline,
+            "the objects from before the file's release are not freed yet; see `stripefs status`"
+        );
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
     }
     access.set_striping(location, striping).await
 }

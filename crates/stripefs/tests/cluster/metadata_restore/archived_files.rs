@@ -13,11 +13,16 @@ fn copy_tree(source: &Path, destination: &Path) {
     });
 }
 
-fn read_manifest(cluster: &TestCluster, name: &str) -> Value {
+fn read_update(cluster: &TestCluster, name: &str) -> Value {
     let copy = cluster.query_json(&format!("archive-state stripefs:/{name}"))["copy"].as_u64().unwrap();
     let archive = cluster.query_json("status")["tier"]["archive"].as_str().unwrap().to_owned();
-    let text = fs::read_to_string(cluster.get_tier_directory().join(format!("{archive}/0/{copy}/manifest")));
-    serde_json::from_str(text.unwrap().lines().nth(1).unwrap()).unwrap()
+    let entries = fs::read_dir(cluster.get_tier_directory().join(format!("{archive}/0/{copy}/updates")));
+    let text = entries
+        .into_iter()
+        .flatten()
+        .flatten()
+        .find_map(|entry| fs::read_to_string(entry.path().join("update")).ok());
+    text.map_or(Value::Null, |text| serde_json::from_str(text.lines().nth(1).unwrap()).unwrap())
 }
 
 #[test]
@@ -60,9 +65,9 @@ fn a_released_file_keeps_its_striping_truncate_and_owner() {
     let owner = Some(rustix::process::geteuid().as_raw()).filter(|uid| *uid != 0).unwrap_or(1234);
     chown(cluster.get_path(0, "new"), Some(owner), None).unwrap();
     wait_until("the manifests have the changes", || {
-        read_manifest(cluster, "truncated")["label"]["size"] == 2 * KIB
-            && read_manifest(cluster, "emptied")["label"]["size"] == 0
-            && read_manifest(cluster, "new")["uid"] == owner
+        read_update(cluster, "truncated")["label"]["size"] == 2 * KIB
+            && read_update(cluster, "emptied")["label"]["size"] == 0
+            && read_update(cluster, "new")["uid"] == owner
     });
 
     let report = cluster.restore_metadata("backups", 0..3, 0);

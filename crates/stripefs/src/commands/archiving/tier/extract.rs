@@ -101,7 +101,7 @@ impl Selection {
             None => list_copy_ids(archive).await?,
         };
         let mut readers =
-            stream::iter(ids).map(|id| archive.open_copy(id)).buffered(CONCURRENT_MANIFEST_COUNT);
+            stream::iter(ids).map(|id| archive.open_updated_copy(id)).buffered(CONCURRENT_MANIFEST_COUNT);
         let (root, mut failure_count) = (Path::new("/"), 0);
         while let Some(result) = readers.next().await {
             match result {
@@ -199,7 +199,7 @@ impl ExtractArguments {
 
     async fn extract_file(&self, archive: &Archive, id: ArchiveCopyId, output_path: &Path) -> Result<()> {
         let name = escape_path(output_path);
-        extract_copy(&archive.open_copy(id).await?, output_path, &self.output)
+        extract_copy(&archive.open_updated_copy(id).await?, output_path, &self.output)
             .await
             .with_context(|| format!("cannot write {name}"))?;
         print_line(format_args!("{name}: extracted copy {id}"))
