@@ -67,15 +67,17 @@ impl Client {
         };
         let uid = options.mount_point.is_none().then(|| rustix::process::geteuid().as_raw());
         let job = uid.and_then(|_| find_slurm_job("/proc/self".as_ref()));
+        let transport = TlsTransport::new(&credential);
         let client = Self::start(
             Runtime::from_tokio(tokio::runtime::Handle::current()),
-            TlsTransport::new(&credential),
+            transport.clone(),
             options.metadata_addresses.clone(),
             SessionOptions { wait_policy: options.wait_policy, description, uid, job },
         );
         let context = Arc::downgrade(&client.context);
         let is_needed = move || context.upgrade().is_some_and(|context| context.check_open().is_ok());
         let metadata = client.context.metadata.clone();
+        tokio::spawn(stripefs_rpc::follow_revoked_servers(metadata.clone(), transport, is_needed.clone()));
         tokio::spawn(stripefs_rpc::follow_membership(metadata, options.address_file.clone(), is_needed));
         Ok(client)
     }

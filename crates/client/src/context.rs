@@ -33,6 +33,7 @@ use crate::pending_changes::{Attempts, ChangeScope, PendingChanges};
 use crate::retry::Retry;
 use crate::server::ServerView;
 use crate::session::{Session, Sessions, detect_expiry};
+use crate::write_clock::WriteClock;
 use crate::{Client, Error, Result, SessionOptions, WaitPolicy};
 
 /// The metadata service keeps a bounded number of results above a client's watermark.
@@ -71,6 +72,7 @@ pub(crate) struct Context {
     pub(crate) is_closed: AtomicBool,
     requests: Mutex<RequestSeries>,
     leader_clock: ClockEstimate,
+    pub(crate) write_clock: WriteClock,
     servers: Mutex<FxHashMap<SocketAddr, Arc<ServerView>>>,
     /// The [`BootTime`] of the metadata service's last successful reply.
     last_reply_time: AtomicU64,
@@ -103,6 +105,7 @@ impl Context {
             is_closed: AtomicBool::new(false),
             requests: Mutex::new(RequestSeries::new(id)),
             leader_clock: ClockEstimate::default(),
+            write_clock: WriteClock::default(),
             servers: Mutex::default(),
             last_reply_time: AtomicU64::new(0),
             next_warning_time: Mutex::default(),
@@ -315,8 +318,8 @@ impl Context {
             return self.set_leased_attributes(build_call(id)).await;
         }
         // Nothing is sent into an outage that has already begun, so that such a call can still be cancelled.
-        if self.runtime.get_boot_time() - self.get_last_reply_time() > 2 * SESSION_POLL_INTERVAL {
-            self.retry_without_timeout(|| self.call_metadata(GetAttributes { file: FileId::ROOT })).await?;
+        if self.is_in_outage() {
+            self.wait_for_metadata_service().await?;
         }
         let context = self.clone();
         let truncate = async move {
@@ -341,6 +344,25 @@ impl Context {
                 Err(error) if error.is_retryable() => self.log_wait(|| error),
                 result => return result,
             }
+        }
+    }
+
+    pub(crate) async fn wait_for_metadata_service(&self) -> Result<()> {
+        self.retry_without_timeout(|| self.call_metadata(GetAttributes { file: FileId::ROOT }))
+            .await
+            .map(drop)
+    }
+
+    pub(crate) fn is_in_outage(&self) -> bool {
+        self.runtime.get_boot_time() - self.get_last_reply_time() > 2 * SESSION_POLL_INTERVAL
+    }
+
+    /// Completes once the metadata service does not even answer the session's renewals.
+    pub(crate) async fn wait_for_outage(&self) {
+        // This process may have been paused.
+        self.runtime.sleep(SILENCE_TIMEOUT / 2).await;
+        while !self.is_in_outage() {
+            self.runtime.sleep(SILENCE_TIMEOUT / 2).await;
         }
     }
 

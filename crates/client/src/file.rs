@@ -1,7 +1,6 @@
 //! Handles of open files.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -31,6 +30,7 @@ struct Handle {
     file: Arc<OpenFile>,
     /// Identifies the handle in the file's lock table.
     number: u64,
+    uid: u32,
     layout_lock: LayoutLockReference,
     lock_epoch: LockEpoch,
     read_pattern: ReadPattern,
@@ -46,7 +46,7 @@ pub(crate) struct HandleRecord {
     file: FileId,
     mode: AccessMode,
     lock_epoch: LockEpoch,
-    has_taken_lock: bool,
+    has_exclusive_lock: bool,
     /// The errno that a sync reports for the first failed write, and that write's message.
     write_error: Option<(i32, String)>,
 }
@@ -68,11 +68,22 @@ impl Handle {
 
     async fn set_lock(&self, request: &LockRequest, waits: bool) -> Result<()> {
         self.file.set_lock(self.number, request, waits).await?;
-        if request.kind != LockKind::Unlock
-            && self.file.locking_handles.lock().insert(self.number, self.lock_epoch).is_none()
-            && let Some(record) = &mut *self.record.lock()
-        {
-            record.update(&HandleRecord { has_taken_lock: true, ..record.read() });
+        let mut handles = self.file.locking_handles.lock();
+        let has_exclusive_lock = match (request.kind, handles.contains_key(&self.number)) {
+            (LockKind::Exclusive, false) => {
+                handles.insert(self.number, (self.uid, self.lock_epoch)).is_none()
+            }
+            // After a loss, the table no longer tells whether the caller believes that it holds further ranges.
+            (LockKind::Unlock, true)
+                if self.file.list_lock_owners(self.number).is_empty()
+                    && (request.range == (0..u64::MAX) || self.file.check_locks(self.lock_epoch).is_ok()) =>
+            {
+                handles.remove(&self.number).is_none()
+            }
+            _ => return Ok(()),
+        };
+        if let Some(record) = &mut *self.record.lock() {
+            record.update(&HandleRecord { has_exclusive_lock, ..record.read() });
         }
         Ok(())
     }
@@ -110,7 +121,7 @@ impl File {
             file: file.id,
             mode: layout_lock.mode,
             lock_epoch,
-            has_taken_lock: false,
+            has_exclusive_lock: false,
             write_error: None,
         };
         let mut record = None;
@@ -128,13 +139,21 @@ impl File {
         file: Arc<OpenFile>,
         layout_lock: LayoutLockReference,
         record: Option<Record<HandleRecord>>,
-        HandleRecord { number, user, file: id, lock_epoch, has_taken_lock, write_error, .. }: HandleRecord,
+        HandleRecord { number, user, file: id, lock_epoch, has_exclusive_lock, write_error, .. }: HandleRecord,
     ) -> Self {
-        file.locking_handles.lock().extend(has_taken_lock.then_some((number, lock_epoch)));
+        file.locking_handles.lock().extend(has_exclusive_lock.then_some((number, (user.uid, lock_epoch))));
         let account = Account::new(&file.context.meter, user.uid, file.context.options.job, Some(id));
         let ((read_pattern, own_blocks), record) = (Default::default(), Mutex::new(record));
-        let handle =
-            Arc::new(Handle { file, number, layout_lock, lock_epoch, read_pattern, own_blocks, record });
+        let handle = Arc::new(Handle {
+            uid: user.uid,
+            file,
+            number,
+            layout_lock,
+            lock_epoch,
+            read_pattern,
+            own_blocks,
+            record,
+        });
         let write_error = write_error.map(|(errno, message)| Error::Recovered { errno, message });
         let write_error = write_error.map_or_else(OnceLock::new, OnceLock::from);
         Self { id, user, state: RwLock::new(State::Open(handle)), write_error, account }
@@ -422,16 +441,24 @@ impl File {
     /// Like [`Self::set_lock`], but waits for conflicting locks.
     ///
     /// Within about a second after `cancellation` completes, it returns [`Error::Cancelled`] without the
-    /// lock, or succeeds. Dropping the call instead may leave the lock held until it is released.
+    /// lock, or succeeds. Dropping the call instead may leave the lock held until it is released, and so may
+    /// an outage of the metadata service that swallows the grant.
     pub async fn wait_for_lock(
         &self,
         request: LockRequest,
         cancellation: impl Future<Output = ()>,
     ) -> Result<()> {
-        let mut cancellation = pin!(cancellation);
+        let cancellation = cancellation.shared();
         loop {
-            match self.get_handle()?.set_lock(&request, true).await {
-                Err(Error::File(FileError::WouldBlock)) if cancellation.as_mut().now_or_never().is_some() => {
+            let handle = self.get_handle()?;
+            let client = Client { context: handle.file.context.clone() };
+            let outage = cancellation.clone().then(|()| client.context.wait_for_outage());
+            match client
+                .run_until_cancelled(handle.set_lock(&request, true), outage)
+                .await
+                .ok_or(Error::Cancelled)?
+            {
+                Err(Error::File(FileError::WouldBlock)) if cancellation.clone().now_or_never().is_some() => {
                     return Err(Error::Cancelled);
                 }
                 Err(Error::File(FileError::WouldBlock)) => {}

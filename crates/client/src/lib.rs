@@ -55,6 +55,7 @@ mod pending_changes;
 mod retry;
 mod server;
 mod session;
+mod write_clock;
 
 pub use activity::Account;
 pub use administration::Administration;

@@ -54,9 +54,19 @@ impl Client {
         self.complete_attributes(self.context.get_stored_attributes(file).await?).await
     }
 
+    /// Waits for an outage of the metadata service, and then returns the exact size of an open file from its objects.
+    #[doc(hidden)]
+    pub async fn query_size_in_outage(&self, file: FileId) -> Option<u64> {
+        if !self.context.is_in_outage() {
+            self.context.wait_for_outage().await;
+        }
+        let open_file = self.context.sessions.layout_locks.lock().get_file(file)?;
+        open_file.query_size().await.ok()
+    }
+
     /// With `has_write_handle`, a new size needs no write permission.
     ///
-    /// A new size fails with [`Error::LockLost`] while a handle whose locks on `file` were lost is open.
+    /// A new size fails with [`Error::LockLost`] while `user` has a handle open whose exclusive lock on `file` was lost.
     pub async fn set_attributes(
         &self,
         user: &User,
@@ -68,7 +78,7 @@ impl Client {
         // In this order, a session that ends in between fails the check.
         let lock_session = open_file.and_then(|open_file| open_file.get_lock_session());
         if changes.size.is_some() {
-            self.check_lost_locks(file)?;
+            self.check_lost_locks(user, file)?;
         }
         self.complete_attributes(
             self.context.change_attributes(user, file, changes, has_write_handle, lock_session).await?,
@@ -76,11 +86,14 @@ impl Client {
         .await
     }
 
-    /// A truncate by path has no handle that tells whether its caller relies on a lost lock, so any may.
-    pub(crate) fn check_lost_locks(&self, file: FileId) -> Result<()> {
+    /// A truncate by path has no handle that tells whether its caller relies on a lost lock, so any of that user may.
+    pub(crate) fn check_lost_locks(&self, user: &User, file: FileId) -> Result<()> {
         let Some(file) = self.context.sessions.layout_locks.lock().get_file(file) else { return Ok(()) };
-        let epochs: Vec<_> = file.locking_handles.lock().values().copied().collect();
-        epochs.into_iter().try_for_each(|epoch| file.check_locks(epoch).map(drop))
+        let handles: Vec<_> = file.locking_handles.lock().values().copied().collect();
+        handles
+            .into_iter()
+            .filter(|(uid, _)| *uid == user.uid)
+            .try_for_each(|(_, epoch)| file.check_locks(epoch).map(drop))
     }
 
     /// `mask` has the bits of `access(2)`: 4 read, 2 write, 1 execute.

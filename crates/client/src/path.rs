@@ -139,7 +139,7 @@ impl Client {
         let mask = if options.access == AccessMode::Read { libc::R_OK } else { libc::R_OK | libc::W_OK };
         let file = self.open_file(user, file, mask as u8).await?;
         if options.truncates {
-            self.check_lost_locks(file.get_id())?;
+            self.check_lost_locks(user, file.get_id())?;
             file.set_size(0).await?;
         }
         Ok(file)

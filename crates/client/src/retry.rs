@@ -67,6 +67,10 @@ impl Retry {
             && !(SILENCE_TIMEOUT / 2..2 * SILENCE_TIMEOUT).contains(&(now - self.last_time))
     }
 
+    pub(crate) fn get_attempt_duration(&self, now: BootTime) -> Duration {
+        now - self.last_time
+    }
+
     pub(crate) fn get_policy(&self) -> WaitPolicy {
         self.policy
     }

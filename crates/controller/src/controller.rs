@@ -42,6 +42,8 @@ pub trait LayoutLocks: Send + Sync + 'static {
     fn has_writers(&self, file: FileId) -> bool;
     /// Recalls the read leases on `file`, which must have a queued migration. Returns whether none is left.
     fn recall_read_leases(&self, file: FileId) -> bool;
+    /// Returns until when a slow client has asked that `file` keeps its generation.
+    fn get_generation_hold_end(&self, file: FileId) -> BootTime;
 }
 
 /// Returns a file's owner, its mode without an ACL, and its inode's change time, which only the namespace can read.

@@ -13,8 +13,11 @@ pub use crate::placeholder::Placeholder;
 
 /// A replica that misses more epochs with writes than this cannot validate its tail, and copies it again.
 const MAX_EPOCH_START_COUNT: usize = 64;
-/// Beyond this, an object forgets the writes of its least recent client.
+/// Beyond this, an object forgets the writes of its least recent client that is not pinned.
 const MAX_WRITER_COUNT: usize = 16_384;
+/// The clients with the oldest writes are never forgotten. So until an object has this many, a write needs no
+/// `prior_sequence`.
+const PINNED_WRITER_COUNT: usize = MAX_WRITER_COUNT / 2;
 /// An appender that is delayed by more overflows than this must map the object to learn that its own was copied.
 const MAX_COPIED_OVERFLOW_COUNT: usize = 8;
 /// Beyond this, consecutive truncates count as one, unless an appender needs to tell them apart.
@@ -299,6 +302,19 @@ impl WriteTable {
         })
     }
 
+    /// Returns whether the table may have forgotten a mutation after `sequence`.
+    pub fn may_have_forgotten(&self, sequence: Sequence) -> bool {
+        let is_later =
+            |writer: &&WriterRecord| writer.writes.last().is_some_and(|write| write.sequence > sequence);
+        self.0.len() >= MAX_WRITER_COUNT
+            && self.0.values().filter(is_later).count() >= MAX_WRITER_COUNT - PINNED_WRITER_COUNT
+    }
+
+    /// Returns whether a write that follows `pending_count` further entries would never be forgotten.
+    pub fn can_pin_write(&self, pending_count: usize) -> bool {
+        self.0.len() + pending_count < PINNED_WRITER_COUNT
+    }
+
     pub fn get_status(&self, id: WriteId) -> WriteStatus {
         let Some(writer) = self.0.get(&id.client) else { return WriteStatus::Unknown };
         match writer.writes.iter().find(|write| write.number == id.number) {
@@ -318,9 +334,14 @@ impl WriteTable {
         let offset = entry.mutation.get_offset();
         writer.writes.push(AppliedWrite { number: id.number, sequence: entry.version.sequence, offset });
         if self.0.len() > MAX_WRITER_COUNT {
-            let oldest =
-                self.0.iter().min_by_key(|(_, writer)| writer.writes.last().map(|write| write.sequence));
-            if let Some((&client, _)) = oldest {
+            let get_sequence = |write: Option<&AppliedWrite>| write.map(|write| write.sequence);
+            let mut writers: Vec<_> = self.0.iter().collect();
+            writers.select_nth_unstable_by_key(PINNED_WRITER_COUNT, |(_, writer)| {
+                get_sequence(writer.writes.first())
+            });
+            let unpinned = writers[PINNED_WRITER_COUNT..].iter().copied();
+            if let Some((&client, _)) = unpinned.min_by_key(|(_, writer)| get_sequence(writer.writes.last()))
+            {
                 self.0.remove(&client);
             }
         }

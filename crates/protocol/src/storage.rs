@@ -91,6 +91,10 @@ pub enum StorageError {
     DeadlineExpired(ServerClock),
     #[error("the write's number is below its client's watermark")]
     ObsoleteWrite,
+    #[error(
+        "thousands of clients have written since the first attempt of this write, whose outcome is therefore unknown"
+    )]
+    OutdatedPriorSequence { committed: Sequence },
     #[error("the stripe unit has no space for an append: the file has at least {size} bytes")]
     UnitFull { size: u64 },
     /// The primary now watches the range. The client examines it, and repeats the mutation with this version.
@@ -245,6 +249,9 @@ pub struct Mutate {
     /// This attempt gets no version after the deadline.
     pub deadline: ServerClock,
     pub page_ordering: PageOrdering,
+    /// A sequence that the object had committed before the first attempt that can have been applied. An object with
+    /// many writers needs it to tell a new mutation from one that it has forgotten.
+    pub prior_sequence: Option<Sequence>,
     pub modification_time: Timestamp,
     pub operation: Operation,
 }

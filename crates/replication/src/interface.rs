@@ -58,6 +58,8 @@ pub struct MutationRequest {
     pub deadline: ServerClock,
     /// The operation adds data beyond the target's growth budget, so it is refused unless it is a duplicate.
     pub exceeds_budget: bool,
+    /// See [`stripefs_protocol::storage::Mutate::prior_sequence`].
+    pub prior_sequence: Option<Sequence>,
     pub modification_time: Timestamp,
     pub operation: Operation,
 }

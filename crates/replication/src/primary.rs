@@ -327,6 +327,15 @@ impl Primary {
         generation: Generation,
         request: MutationRequest,
     ) -> Result<(Option<Version>, u64), StorageError> {
+        // Each later refusal tells the client that no attempt was applied.
+        let committed = &local.state.committed;
+        let is_known_to_be_new = match request.prior_sequence {
+            Some(sequence) => !committed.writes.may_have_forgotten(sequence),
+            None => committed.writes.can_pin_write(local.state.tail.len()),
+        };
+        if !is_known_to_be_new {
+            return Err(StorageError::OutdatedPriorSequence { committed: committed.sequence });
+        }
         if generation < self.head.generation {
             return Err(StorageError::StaleGeneration { current: self.head.generation });
         }

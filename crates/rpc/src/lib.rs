@@ -14,7 +14,7 @@ mod transport;
 pub use credential::{Authority, Credential, CredentialError};
 pub use membership::{AddressFile, follow_membership};
 pub use metadata_client::MetadataClient;
-pub use revocation::RevocationFilter;
+pub use revocation::{RevocationFilter, follow_revoked_servers};
 pub use tls::{
     Listener, MAX_CLIENT_FRAME_SIZE, MAX_FRAME_SIZE, MAX_HEADER_SIZE, SendGroup, TlsTransport,
     TransportOptions, batch_sends, get_network_usage,

@@ -8,8 +8,26 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use stripefs_flow::Credit;
 use stripefs_protocol::Frame;
+use stripefs_protocol::metadata::ListRevokedNames;
+use stripefs_protocol::timing::MEMBERSHIP_POLL_INTERVAL;
 
-use crate::{Peer, Responder, Service};
+use crate::{MetadataClient, Peer, Responder, Service, TlsTransport};
+
+/// Keeps `transport` from sending to revoked servers, for as long as `is_needed` holds. Runs on tokio.
+pub async fn follow_revoked_servers(
+    client: MetadataClient,
+    transport: Arc<TlsTransport>,
+    is_needed: impl Fn() -> bool,
+) {
+    loop {
+        tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
+        if !is_needed() {
+            return;
+        } else if let Ok(names) = client.call(ListRevokedNames, Some(MEMBERSHIP_POLL_INTERVAL)).await {
+            transport.set_revoked_names(&names);
+        }
+    }
+}
 
 /// Passes on the frames of all peers whose name is not revoked.
 pub struct RevocationFilter {

@@ -269,6 +269,7 @@ impl Service for StorageServer {
                 id,
                 deadline,
                 page_ordering,
+                prior_sequence,
                 modification_time,
                 operation,
             }) => {
@@ -285,6 +286,7 @@ impl Service for StorageServer {
                         id,
                         deadline,
                         exceeds_budget: false,
+                        prior_sequence,
                         modification_time,
                         operation,
                     })

@@ -253,6 +253,7 @@ impl OpenFile {
                 }
                 StorageError::NoSpace
                 | StorageError::ObsoleteWrite
+                | StorageError::OutdatedPriorSequence { .. }
                 | StorageError::UnitFull { .. }
                 | StorageError::RangeConflict(_)
                 | StorageError::WritablePagesHeld(_)
@@ -271,6 +272,10 @@ impl OpenFile {
         let route = &view.get_object(object)?.route;
         let failure = report.map(|is_unreachable| create_route_failure(route, is_unreachable));
         let is_stale = matches!(error, CallError::Service(StorageError::StaleGeneration { .. }));
+        // After a swap, it is the route that is refused.
+        if is_stale || report == Some(false) {
+            self.record_stale_generation(view.get_generation(), retry.get_attempt_duration(now));
+        }
         loop {
             if is_stale && self.get_generation() > view.get_generation() {
                 retry.reset(self.context.runtime.get_boot_time());

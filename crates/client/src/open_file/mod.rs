@@ -9,6 +9,7 @@ mod coded_read;
 mod coded_write;
 mod deadline;
 mod departure;
+mod generation_hold;
 mod group_commit;
 mod lease_holder;
 mod leased_references;
@@ -32,6 +33,7 @@ mod write_back;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub(crate) use backup_read::ReadSource;
@@ -84,13 +86,14 @@ pub(crate) struct OpenFile {
     view: RwLock<Arc<LayoutView>>,
     view_changed: Notify,
     refresh: Mutex<RefreshState>,
+    last_refusal: Mutex<generation_hold::LastRefusal>,
     allocations: Rounds<(), Error>,
     allowance: allowance::Allowance,
     restores: Rounds<(), Error>,
     snapshots: Rounds<Arc<Snapshot>, Error>,
     locks: Mutex<LockTable>,
-    /// The epoch of each open handle through which a lock was taken, by the handle's number.
-    pub(crate) locking_handles: Mutex<std::collections::BTreeMap<u64, LockEpoch>>,
+    /// The user and the epoch of each open handle that holds or has lost an exclusive lock, by the handle's number.
+    pub(crate) locking_handles: Mutex<std::collections::BTreeMap<u64, (u32, LockEpoch)>>,
     /// One for each mutation of a predecessor whose call has not ended.
     recovered_numbers: Arc<InFlightNumbers>,
     lease_requests: Mutex<LeaseRequests>,
@@ -120,6 +123,7 @@ impl OpenFile {
             view: RwLock::new(Arc::new(LayoutView::new(grant, None, |address| context.get_server(address)))),
             view_changed: Notify::new(),
             refresh: Mutex::default(),
+            last_refusal: Mutex::default(),
             allocations: Rounds::default(),
             allowance: Default::default(),
             restores: Rounds::default(),
@@ -251,9 +255,34 @@ impl OpenFile {
                 return Ok(view);
             }
             // Boxed to keep this rare path out of every write's future.
-            Box::pin(self.context.join_shared_query(|| self.clone().join_allocation_round(range.clone())))
-                .await?;
+            Box::pin(self.wait_for_allocation(range.clone())).await?;
         }
+    }
+
+    /// Groups only save space, so writes do without further ones for the duration of a metadata outage.
+    async fn wait_for_allocation(self: &Arc<Self>, range: Range<u64>) -> Result<()> {
+        let outage = async {
+            loop {
+                self.context.wait_for_outage().await;
+                let view = self.get_view();
+                if view.is_writable_inline(range.clone()) {
+                    return view;
+                }
+            }
+        };
+        let view = tokio::select! {
+            biased;
+            result = self.context.join_shared_query(|| self.clone().join_allocation_round(range.clone())) => return result,
+            view = outage => view,
+        };
+        if !view.skips_groups.swap(true, Relaxed) {
+            let context = self.context.clone();
+            self.context.runtime.spawn(async move {
+                _ = context.wait_for_metadata_service().await;
+                view.skips_groups.store(false, Relaxed);
+            });
+        }
+        Ok(())
     }
 
     async fn join_allocation_round(self: Arc<Self>, range: Range<u64>) -> Result<()> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use stripefs_flow::{Credit, Flow, MAX_SMALL_BYTES, SendCredit};
-use stripefs_layout::{Generation, ObjectId, Version};
+use stripefs_layout::{Generation, ObjectId, Sequence, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::WriteId;
 use stripefs_protocol::metadata::{FindFreedWrite, FreedWrite};
@@ -156,6 +156,7 @@ impl OpenFile {
         let mut unresolved_capability = step.get_record().map(|record| record.capability);
         // No attempt that may have a version had an earlier generation. A predecessor has recorded only its last.
         let mut first_generation = unresolved_capability.map(|_| Generation::default());
+        let mut prior_sequence = unresolved_capability.map(|_| Sequence::default());
         if unresolved_capability.is_some() {
             // A recovered file has no routes yet.
             self.get_writable_view(0..0).await?;
@@ -267,12 +268,14 @@ impl OpenFile {
             if loss_count.is_some_and(|count| count != self.get_page_loss_count()) {
                 return Err(Error::Storage { file: self.id, object, error: StorageError::LateWriteBack });
             }
+            prior_sequence = prior_sequence.or_else(|| *target.committed_sequence.lock());
             let call = Mutate {
                 access: target.create_access(capability),
                 id,
                 deadline: sample.get_deadline(expiry),
                 page_ordering,
-                modification_time: context.runtime.get_wall_time(),
+                prior_sequence,
+                modification_time: context.write_clock.convert_time(context.runtime.get_wall_time()),
                 operation,
             };
             let mut record_expiry = |expiry| {
@@ -335,6 +338,12 @@ impl OpenFile {
                     .await;
                     page_ordering.has_recalled_pages = true;
                     retry.reset(context.runtime.get_boot_time());
+                }
+                // An attempt without a `prior_sequence` is never forgotten.
+                CallError::Service(StorageError::OutdatedPriorSequence { committed })
+                    if prior_sequence.is_none() || unresolved_capability.is_none() =>
+                {
+                    prior_sequence = Some(*target.committed_sequence.lock().insert(committed));
                 }
                 CallError::Service(StorageError::DeadlineExpired(clock)) => {
                     let now = context.runtime.get_boot_time();

@@ -96,7 +96,7 @@ impl OpenFile {
             if let Some(response) = self.read_object(view, origin, range).await? {
                 let (generation, data) = (view.get_generation(), response.data.into_bytes());
                 let overflow = Overflow { origin, generation, offset, data, plan: None };
-                self.write_overflow(view, &overflow, overflow.get_range()).await?;
+                self.write_overflow(view, &overflow, overflow.get_range(), &mut 0).await?;
             }
         }
     }
@@ -105,11 +105,12 @@ impl OpenFile {
     pub(super) async fn finish_overflow(self: &Arc<Self>, overflow: &Overflow) -> Result<()> {
         let mut view = self.get_view();
         let mut uncopied = (view.get_generation() == overflow.generation).then(|| vec![overflow.get_range()]);
+        let mut copied_end = 0;
         loop {
             if let Some(mut ranges) = uncopied {
                 ranges.reverse();
                 while let Some(range) = ranges.last()
-                    && self.write_overflow(&view, overflow, range.clone()).await?
+                    && self.write_overflow(&view, overflow, range.clone(), &mut copied_end).await?
                 {
                     ranges.pop();
                 }
@@ -239,22 +240,27 @@ impl OpenFile {
     }
 
     /// Writes `range` of `overflow` in ascending order, so that the size never passes a missing piece. Returns
-    /// false if `view` is outdated.
+    /// false if `view` is outdated. It continues at `copied_end`, and advances that.
     async fn write_overflow(
         self: &Arc<Self>,
         view: &LayoutView,
         overflow: &Overflow,
         range: Range<u64>,
+        copied_end: &mut u64,
     ) -> Result<bool> {
-        if !view.is_writable(range.clone()) {
+        let range = range.start.max(*copied_end)..range.end;
+        if range.is_empty() {
+            return Ok(true);
+        } else if !view.is_writable(range.clone()) {
             self.get_writable_view(range).await?;
             return Ok(false);
         }
         for piece in view.layout.split_range(range) {
             let object = piece.object.ok_or(FileError::StaleHandle)?;
-            if !self.write_overflow_piece(view, overflow, object, piece.range).await? {
+            if !self.write_overflow_piece(view, overflow, object, piece.range.clone()).await? {
                 return Ok(false);
             }
+            *copied_end = piece.range.end;
         }
         Ok(true)
     }

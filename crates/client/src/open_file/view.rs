@@ -20,6 +20,8 @@ pub(super) struct ObjectView {
     /// The primary's server.
     pub(super) server: Arc<ServerView>,
     pub(super) write_numbers: Arc<InFlightNumbers>,
+    /// The `prior_sequence` of new mutations, once the object has asked for one.
+    pub(super) committed_sequence: parking_lot::Mutex<Option<stripefs_layout::Sequence>>,
 }
 
 impl ObjectView {
@@ -39,6 +41,8 @@ pub(super) struct LayoutView {
     pub(super) frozen_objects: Vec<ObjectView>,
     pub(super) groups: Vec<CodingGroup>,
     pub(super) group_threshold: Option<GroupThreshold>,
+    /// The metadata service is unreachable, so writes do without the groups of `group_threshold`.
+    pub(super) skips_groups: AtomicBool,
     pub(super) is_sealed: bool,
     pub(super) has_many_writers: bool,
     pub(super) is_released: bool,
@@ -63,7 +67,8 @@ impl LayoutView {
             let old = previous.and_then(|previous| previous.get_object(route.object).ok());
             let route = old.map(|old| old.route).filter(|old| old.epoch > route.epoch).unwrap_or(route);
             let write_numbers = old.map(|old| old.write_numbers.clone()).unwrap_or_default();
-            ObjectView { route, server: get_server(route.primary.address), write_numbers }
+            let committed_sequence = old.and_then(|old| *old.committed_sequence.lock()).into();
+            ObjectView { route, server: get_server(route.primary.address), write_numbers, committed_sequence }
         });
         // IDs ascend, so the layout's objects are newer than those that they replaced.
         let first_current = grant.layout.list_objects().min().unwrap_or(ObjectId(u64::MAX));
@@ -80,6 +85,7 @@ impl LayoutView {
             groups: grant.groups,
             backed_bytes: grant.backed_bytes,
             group_threshold: grant.group_threshold,
+            skips_groups: AtomicBool::new(false),
             is_sealed: grant.is_sealed,
             has_many_writers: grant.has_many_writers,
             is_released: grant.is_released,
@@ -117,9 +123,13 @@ impl LayoutView {
     }
 
     pub(super) fn is_writable(&self, range: Range<u64>) -> bool {
+        let needs_groups = self.group_threshold.is_some_and(|threshold| threshold.is_reached_by(&range));
+        (!needs_groups || self.skips_groups.load(Ordering::Relaxed)) && self.is_writable_inline(range)
+    }
+
+    pub(super) fn is_writable_inline(&self, range: Range<u64>) -> bool {
         self.capability.mode == AccessMode::ReadWrite
             && !self.is_sealed
-            && !self.group_threshold.is_some_and(|threshold| threshold.is_reached_by(&range))
             && self.layout.list_components(range).all(|component| !component.objects.is_empty())
     }
 

@@ -244,6 +244,14 @@ impl Context {
                     renewal.id.inspect(|id| self.cache.record_leader_term(id.leader_term));
                     acknowledged = renewal.id;
                     session.has_asserted_locks.fetch_or(renewal.id.is_some(), Ordering::SeqCst);
+                    if let Some(leader_time) = renewal.wall_time {
+                        let local_time = self.runtime.get_wall_time();
+                        self.write_clock.record_sample(
+                            local_time,
+                            leader_time,
+                            self.runtime.get_boot_time() - send_time,
+                        );
+                    }
                     self.sessions.record_quota_revision(renewal.quota_revision);
                     self.apply_page_renewal(&renewal, send_time);
                     let revoked_files = self.sessions.layout_locks.lock().apply_renewal(&renewal);

@@ -79,3 +79,54 @@ async fn truncates_starve_no_call_that_needs_a_slow_server() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn truncates_and_migrations_starve_no_client_on_a_delayed_link() {
+    for is_migration in [false, true] {
+        let cluster = Cluster::start().await;
+        let [(client, _), (slow_client, link)] = [(); 2].map(|()| cluster.start_client(WaitPolicy::Forever));
+        let (file, slow_file) = (open_striped(&client, 1).await, open_striped(&slow_client, 1).await);
+        slow_file.write_at(0, create_data(1, 10)).await.unwrap();
+        link.set_interceptor(|_| Fault::Delay(2 * DELAY));
+        let start_generation = async || {
+            let generation = file.get_generation();
+            if is_migration {
+                client
+                    .get_administration()
+                    .start_migration(file.get_id(), Placement::default(), None)
+                    .await
+                    .unwrap();
+            } else {
+                file.set_size(10).await.unwrap();
+            }
+            while file.get_generation() == generation {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let durations = tokio::join!(
+            measure_slowest_call(start_generation),
+            measure_slowest_call(async || assert_eq!(
+                slow_file.read_at(0, 1).await.unwrap(),
+                create_data(1, 1)
+            )),
+            measure_slowest_call(async || slow_file.write_at(0, create_data(1, 1)).await.unwrap()),
+        );
+        assert!(durations.0.max(durations.1).max(durations.2) < Duration::from_secs(5), "{durations:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_across_many_stripe_units_keeps_its_progress_in_a_new_generation() {
+    let cluster = Cluster::start().await;
+    let ((file, _), (other, _)) = (cluster.open_file().await, cluster.open_file().await);
+    let touch_file = async || {
+        let changes = AttributeChanges { modification_time: Some(TimeChange::Now), ..Default::default() };
+        other.set_attributes(ROOT, changes).await.unwrap();
+        tokio::time::sleep(DELAY / 2).await;
+    };
+    tokio::select! {
+        _ = measure_slowest_call(touch_file) => panic!("the append has not ended"),
+        result = file.append_data(create_data(1, 256 * UNIT)) => assert_eq!(result, Ok(0)),
+    }
+    assert_eq!(read_runs(&other).await, [(1, 256 * UNIT)]);
+}

@@ -45,3 +45,40 @@ async fn a_swap_waits_for_no_holder_and_live_holders_acknowledge_it_within_a_few
         assert_eq!(read_runs(file).await, [(2, 10)]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_is_not_repeated_after_its_object_has_forgotten_it() {
+    let cluster = Cluster::start().await;
+    let write_from_new_clients = async |client_count| {
+        for _ in 0..client_count {
+            let (client, _) = cluster.start_client(WaitPolicy::Forever);
+            open_striped(&client, 1).await.write_at(0, create_data(1, 1)).await.unwrap();
+            client.close().await.unwrap();
+        }
+    };
+    // The second result gives the outcome of a write whose reply is lost.
+    let start_unanswered_write = async || {
+        let (client, link) = cluster.start_client(WaitPolicy::Forever);
+        let file = open_striped(&client, 1).await;
+        file.write_at(0, create_data(1, 1)).await.unwrap();
+        let mut faults = vec![Fault::LoseReply(std::time::Duration::ZERO)];
+        link.set_interceptor(move |request| match request {
+            Request::Storage(_) => faults.pop().unwrap_or(Fault::None),
+            Request::Metadata(_) => Fault::None,
+        });
+        let mut write = Box::pin(async move { file.write_at(0, create_data(2, 1)).await });
+        assert!(tokio::time::timeout(std::time::Duration::from_millis(50), &mut write).await.is_err());
+        (client, write)
+    };
+    let (client, early_write) = start_unanswered_write().await;
+    write_from_new_clients(8192).await;
+    let (_, late_write) = start_unanswered_write().await;
+    write_from_new_clients(8300).await;
+    let (_, recent_write) = start_unanswered_write().await;
+    write_from_new_clients(1).await;
+
+    let results =
+        (early_write.await, recent_write.await, late_write.await.map_err(|error| error.get_errno()));
+    assert_eq!(read_runs(&*open_striped(&client, 1).await).await, [(1, 1)]);
+    assert_eq!(results, (Ok(()), Ok(()), Err(libc::EIO)));
+}

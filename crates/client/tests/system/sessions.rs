@@ -282,3 +282,45 @@ async fn a_client_reports_its_rate_and_stops_reporting_when_it_is_idle() {
     sleep_seconds(60).await;
     assert_eq!(reports.try_iter().count(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_for_a_lock_can_be_cancelled_in_a_metadata_outage() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Forever);
+    let (waiter, (holder, _)) = (open_striped(&client, 3).await, cluster.open_file().await);
+    holder.set_lock(create_lock(LockKind::Exclusive)).await.unwrap();
+    let cancellation = async {
+        sleep_seconds(2).await;
+        link.set_interceptor(refuse_metadata);
+        sleep_seconds(10).await;
+    };
+    let wait = waiter.wait_for_lock(create_lock(LockKind::Exclusive), cancellation);
+    assert_eq!(timeout(Duration::from_secs(14), wait).await, Ok(Err(Error::Cancelled)));
+    holder.set_lock(create_lock(LockKind::Unlock)).await.unwrap();
+    link.clear_interceptor();
+    sleep_seconds(5).await;
+    holder.set_lock(create_lock(LockKind::Exclusive)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_lost_exclusive_lock_of_its_own_user_fails_a_truncate_by_path() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let (reader, former_holder) = (open_striped(&client, 3).await, open_striped(&client, 3).await);
+    let (file, other_user) = (reader.get_id(), User { uid: 2000, ..ROOT.clone() });
+    let other_holder = client.open_file(&other_user, file, 4).await.unwrap();
+    former_holder.set_lock(create_lock(LockKind::Exclusive)).await.unwrap();
+    former_holder.set_lock(create_lock(LockKind::Unlock)).await.unwrap();
+    reader.set_lock(create_lock(LockKind::Shared)).await.unwrap();
+    other_holder
+        .set_lock(LockRequest { owner: 2, range: 200..300, ..create_lock(LockKind::Exclusive) })
+        .await
+        .unwrap();
+    let session = client.open_session().await.unwrap();
+    client.get_administration().call(EvictSession { session }).await.unwrap();
+    sleep_seconds(5).await;
+
+    assert_eq!(reader.check_locks(), Err(Error::LockLost(file)));
+    let changes = AttributeChanges { size: Some(1), ..Default::default() };
+    assert_eq!(client.set_attributes(ROOT, file, changes, false).await.unwrap().size, 1);
+}

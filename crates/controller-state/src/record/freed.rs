@@ -49,10 +49,13 @@ pub fn find_freed_write(
     key: (FileId, ObjectId),
     id: WriteId,
 ) -> Result<FreedWrite, StoreError> {
-    Ok(match FREED_OBJECTS.get_row(view, &key)?.map(|record| record.writes.get_status(id)) {
-        Some(WriteStatus::Applied(write)) => FreedWrite::Applied { offset: write.offset },
-        Some(WriteStatus::Unknown) => FreedWrite::NotApplied,
-        Some(WriteStatus::Obsolete) | None => FreedWrite::Forgotten,
+    let Some(FreedObject { writes, .. }) = FREED_OBJECTS.get_row(view, &key)? else {
+        return Ok(FreedWrite::Forgotten);
+    };
+    Ok(match writes.get_status(id) {
+        WriteStatus::Applied(write) => FreedWrite::Applied { offset: write.offset },
+        WriteStatus::Unknown if !writes.may_have_forgotten(Default::default()) => FreedWrite::NotApplied,
+        WriteStatus::Unknown | WriteStatus::Obsolete => FreedWrite::Forgotten,
     })
 }
 
@@ -68,4 +71,40 @@ pub fn list_freed_erasures(
         (object, erasures)
     };
     Ok(rows.into_iter().map(select_holes).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_consensus::{MemoryView, StateMachine};
+
+    use super::*;
+
+    /// The command `[hour]` frees the object with that ID at that hour.
+    struct ObjectFreer;
+
+    impl StateMachine for ObjectFreer {
+        fn apply_command(
+            &self,
+            transaction: &mut dyn Transaction,
+            command: &[u8],
+        ) -> Result<Vec<u8>, StoreError> {
+            let (freeze_generation, last_frozen_object, truncates, holes) = Default::default();
+            let erasures = Erasures { freeze_generation, last_frozen_object, truncates, holes };
+            let record = FreedObject { writes: WriteTable::default(), erasures };
+            let now = Timestamp { seconds: 3600 * i64::from(command[0]), nanoseconds: 0 };
+            record_freed_object(transaction, (FileId(2), ObjectId(command[0].into())), &record, now)
+                .map(|()| Vec::new())
+        }
+    }
+
+    #[test]
+    fn the_outcome_of_a_write_is_known_for_a_day_and_then_not_guessed() {
+        let (mut view, id) =
+            (MemoryView::default(), WriteId { client: Default::default(), number: 1, watermark: 1 });
+        let is_forgotten = [0, 24, 25].map(|hour| {
+            view.apply_command(&ObjectFreer, &[hour]).unwrap();
+            matches!(find_freed_write(&view, (FileId(2), ObjectId(0)), id), Ok(FreedWrite::Forgotten))
+        });
+        assert_eq!(is_forgotten, [false, false, true]);
+    }
 }

@@ -197,6 +197,8 @@ impl Reconciler {
             copies.filter(|(id, copy)| copy.progress.is_ready && unmirrored.contains(id)).count();
         if record.is_copying_shards() {
             // The mirror phase costs inline writes another copy, so it waits for the shards.
+        } else if !step.is_due(step.controller.locks.get_generation_hold_end(step.file)) {
+            // A swap would make a slow client start its calls again.
         } else if unmirrored.is_empty() && record.objects.iter().all(is_ready_to_swap) {
             // A new leader has no report of the copies that had ended.
             let is_unknown = total_bytes == 0

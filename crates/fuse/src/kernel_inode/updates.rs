@@ -98,7 +98,11 @@ impl KernelInode {
         let size = if is_first_update {
             lease.get_size().await.map_err(|error| self.convert_error(error))?
         } else {
-            self.query_attributes().await?.size
+            tokio::select! {
+                biased;
+                attributes = self.query_attributes() => attributes?.size,
+                Some(size) = Box::pin(self.context.client.query_size_in_outage(self.file)) => size,
+            }
         };
         self.state.lock().record_query(size, Instant::now());
         Ok(())

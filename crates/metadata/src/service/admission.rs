@@ -26,7 +26,7 @@ fn is_permitted(role: Role, request: &MetadataRequest) -> bool {
         MetadataRequest::Server(_) | MetadataRequest::Relay(RelayRequest::Deliver { .. }) => {
             role == Role::Server
         }
-        MetadataRequest::Administration(AdministrationRequest::ListRevokedNames(_)) => role != Role::Client,
+        MetadataRequest::Administration(AdministrationRequest::ListRevokedNames(_)) => true,
         MetadataRequest::Administration(_) => role == Role::Administrator,
     }
 }

@@ -226,6 +226,10 @@ impl Leader {
             Request::RequestAllowance(request) => {
                 encode_response::<RequestAllowance>(self.request_allowance(request).await?)
             }
+            Request::HoldGeneration(HoldGeneration { file, duration }) => {
+                self.barrier_pauses.hold_generation(file, duration, self.runtime.get_boot_time());
+                encode_response::<HoldGeneration>(())
+            }
             Request::ReportActivity(report) => {
                 self.record_activity(report);
                 encode_response::<ReportActivity>(())

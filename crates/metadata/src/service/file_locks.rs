@@ -73,7 +73,7 @@ impl Leader {
             self.lock_waiters.lock().remove_waiter(waiter);
             result
         } else {
-            self.propose_lock(&request, Some(FileError::WouldBlock)).await.map(drop)
+            self.try_lock(&request).await
         };
         self.wake_lock_waiters(file).await?;
         if result.is_ok() && request.lock.kind != LockKind::Unlock {
@@ -137,6 +137,26 @@ impl Leader {
                 break;
             }
         }
+        self.refuse_lock(request).await
+    }
+
+    /// Looks for a conflict before the proposal, because the search can pass thousands of the owner's own locks, and a
+    /// refused request can be repeated without end.
+    async fn try_lock(&self, request: &SetFileLock) -> Result<()> {
+        let (file, lock) = (request.file, request.lock.clone());
+        if lock.family == LockFamily::Fcntl
+            && lock.kind != LockKind::Unlock
+            && self
+                .read_applied_rows(move |view| Ok(!list_conflicts(view, file, &lock, 1)?.is_empty()))
+                .await?
+        {
+            return self.refuse_lock(request).await;
+        }
+        self.propose_lock(request, Some(FileError::WouldBlock)).await.map(drop)
+    }
+
+    /// Succeeds if an earlier attempt of `request` was granted.
+    async fn refuse_lock(&self, request: &SetFileLock) -> Result<()> {
         self.commit_change::<LockOutcome>(Change::EndLockWait(request.id)).await?.into_result().map(drop)
     }
 

@@ -28,7 +28,7 @@ use super::removed_files::RemovedFiles;
 use super::shared_sizes::SharedSizes;
 use crate::failure::{Failure, Result};
 use crate::session::{LockWaiters, ReportTable, SessionTable};
-use crate::state::tables::{INODES, RETAINED_FILES, SESSIONS};
+use crate::state::tables::{INODES, RETAINED_FILES, RETENTIONS, SESSIONS};
 use crate::state::{Change, Command, Reply, check_schema};
 
 const LAZY_CONFIRMATION_MILLISECONDS: u64 = 25;
@@ -46,7 +46,7 @@ pub(super) struct Leader {
     pub lock_waiters: Mutex<LockWaiters>,
     /// Held by the one search for a deadlock that reads all conflicting locks.
     pub full_deadlock_search: tokio::sync::Mutex<()>,
-    pub barrier_pauses: BarrierPauses,
+    pub barrier_pauses: Arc<BarrierPauses>,
     pub leases: Arc<Leases>,
     pub deadlines: Deadlines,
     pub quotas: Quotas,
@@ -66,6 +66,7 @@ struct SharedSessions {
     runtime: Runtime,
     table: Mutex<SessionTable>,
     leases: Arc<Leases>,
+    barrier_pauses: Arc<BarrierPauses>,
 }
 
 impl LayoutLocks for SharedSessions {
@@ -76,6 +77,10 @@ impl LayoutLocks for SharedSessions {
     fn has_older_lock(&self, file: FileId, generation: Generation) -> bool {
         let table = self.table.lock();
         !table.is_recovered() || table.locks.get_oldest_generation(file).is_some_and(|held| held < generation)
+    }
+
+    fn get_generation_hold_end(&self, file: FileId) -> BootTime {
+        self.barrier_pauses.get_hold_end(file).unwrap_or_default()
     }
 
     fn has_writers(&self, file: FileId) -> bool {
@@ -131,13 +136,22 @@ impl Leader {
         let view = store.get_view();
         let retentions =
             runtime.run_blocking(move || RETAINED_FILES.scan_rows(&*view, &(), None, usize::MAX)).await?;
+        let view = store.get_view();
+        let records =
+            runtime.run_blocking(move || RETENTIONS.scan_rows(&*view, &(), None, usize::MAX)).await?;
         let mut table = SessionTable::new(term, rows, runtime.get_boot_time());
+        records
+            .iter()
+            .filter(|(_, record)| record.is_shared)
+            .for_each(|(session, _)| table.add_sharing_session(*session));
         retentions.into_iter().for_each(|(session, files)| table.set_retained_files(session, Some(files)));
         let leases = Arc::new(Leases::new(term, options, runtime.get_boot_time()));
+        let barrier_pauses = Arc::<BarrierPauses>::default();
         let sessions = Arc::new(SharedSessions {
             runtime: runtime.clone(),
             table: Mutex::new(table),
             leases: leases.clone(),
+            barrier_pauses: barrier_pauses.clone(),
         });
         let controller = Controller::start(
             runtime.clone(),
@@ -162,7 +176,7 @@ impl Leader {
             sessions,
             lock_waiters: Mutex::default(),
             full_deadlock_search: Default::default(),
-            barrier_pauses: BarrierPauses::default(),
+            barrier_pauses,
             shared_sizes: SharedSizes::default(),
             point_reads: PointReads::default(),
             reports: Mutex::default(),

@@ -52,6 +52,7 @@ impl Leader {
             let files = self.lock_waiters.lock().remove_abandoned_waiters(now);
             try_join_all(files.into_iter().map(|file| self.wake_lock_waiters(file))).await?;
             self.leases.table.lock().remove_expired_entries(now);
+            self.barrier_pauses.remove_expired_holds(now);
             self.snapshots.remove_expired_snapshots(now);
             let sessions = self.with_sessions(|table| table.advance_time(now));
             self.log_expired_sessions(&sessions).await?;
@@ -80,9 +81,7 @@ impl Leader {
             let page = self.retry_until_success("orphan scan", read_page).await;
             let Some(&(last_file, ())) = page.last() else { return };
             after = Some(last_file);
-            self.with_sessions(|table| {
-                page.into_iter().for_each(|(file, ())| table.add_inherited_orphan(file))
-            });
+            self.with_sessions(|table| page.into_iter().for_each(|(file, ())| table.locks.add_orphan(file)));
         }
     }
 

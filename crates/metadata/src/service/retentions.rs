@@ -37,9 +37,7 @@ impl Leader {
     /// Releases the retention of an ended `session` at its client's request.
     pub async fn close_retention(&self, credential_name: &str, session: SessionId) -> Result<()> {
         let retention = self.read_state(move |view| Ok(RETENTIONS.get_row(view, &session)?)).await?;
-        if retention
-            .is_some_and(|retention| retention.credential_name == credential_name && !retention.is_shared)
-        {
+        if retention.is_some_and(|retention| retention.credential_name == credential_name) {
             self.release_retentions(vec![session]).await?;
         }
         Ok(())
@@ -50,13 +48,14 @@ impl Leader {
         let mut rows =
             self.read_applied_state(|view| Ok(RETENTIONS.scan_rows(view, &(), None, usize::MAX)?)).await?;
         self.with_sessions(|table| rows.retain(|(session, _)| table.describe_session(*session).is_none()));
+        let shared_count = self.with_sessions(|table| table.count_shared_files()) as u64;
         let clients = rows.into_iter().map(|(session, retention)| ClientStatus {
             session,
             credential_name: retention.credential_name,
             description: retention.description,
             state: SessionState::Retained,
             silence: SESSION_TIMEOUT + retention.sweep_count * SWEEP_INTERVAL,
-            layout_lock_count: retention.file_count,
+            layout_lock_count: if retention.is_shared { shared_count } else { retention.file_count },
             locked_file_count: 0,
         });
         Ok(clients.collect())

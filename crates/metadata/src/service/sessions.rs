@@ -95,7 +95,11 @@ impl Leader {
             self.runtime.run_with_timeout(interval, notification).await.unwrap_or_default();
         }
         let renewal = self.with_sessions(|table| table.answer_renewal(request.session))?;
-        Ok(Renewal { quota_revision: self.quotas.get_revision(), ..renewal })
+        Ok(Renewal {
+            quota_revision: self.quotas.get_revision(),
+            wall_time: Some(self.runtime.get_wall_time()),
+            ..renewal
+        })
     }
 
     /// Sends the revocations and page recalls that reasserted locks missed while this leader did not know them.

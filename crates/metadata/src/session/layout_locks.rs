@@ -117,7 +117,7 @@ impl LayoutLockIndex {
     }
 
     pub fn is_locked(&self, file: FileId) -> bool {
-        self.files.contains_key(&file)
+        self.files.contains_key(&file) || self.retention_counts.contains_key(&file)
     }
 
     pub fn has_writer(&self, file: FileId) -> bool {
@@ -209,6 +209,10 @@ impl LayoutLockIndex {
         }
     }
 
+    pub(super) fn list_orphans(&self) -> impl Iterator<Item = FileId> {
+        self.orphan_candidates.iter().map(|(file, _)| file).chain(&self.locked_orphans).copied()
+    }
+
     pub fn add_orphan(&mut self, file: FileId) {
         self.orphan_candidates.push((file, self.last_grant));
     }
@@ -237,5 +241,21 @@ impl LayoutLockIndex {
     /// Must follow the commit of the deletion.
     pub fn end_deletion(&mut self) {
         self.deleted_orphans.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_counts_as_locked_until_its_last_retention_ends() {
+        let (mut index, file) = (LayoutLockIndex::default(), FileId(7));
+        (0..2).for_each(|_| index.retain_file(file));
+        for _ in 0..2 {
+            assert!(index.is_locked(file));
+            index.release_file(file);
+        }
+        assert!(!index.is_locked(file));
     }
 }

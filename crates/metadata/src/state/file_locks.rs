@@ -71,12 +71,15 @@ pub(crate) fn set_file_lock(transaction: &mut dyn Transaction, file: FileId, loc
         get_inode(transaction, file)?;
     }
     migrate_locks(transaction, file)?;
+    let is_granted = list_conflicts(transaction, file, &lock, 1)?.is_empty();
+    if !is_granted && !converts_held_flock(transaction, file, &lock)? {
+        return Ok(false);
+    }
     let was_locked = has_session_lock(transaction, session, file)?;
     let affected_range = if lock.family == LockFamily::Flock { 0..u64::MAX } else { lock.range.clone() };
     let old_locks = list_owned_locks(transaction, file, &lock, affected_range)?;
     let mut locks: Vec<_> =
         old_locks.iter().filter(|held| !is_flock_conversion(held, &lock)).cloned().collect();
-    let is_granted = list_conflicts(transaction, file, &lock, 1)?.is_empty();
     if is_granted {
         replace_range(&mut locks, lock);
     }

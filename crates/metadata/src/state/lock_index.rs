@@ -31,6 +31,10 @@ fn get_class(lock: &FileLock) -> u16 {
         + u16::from(lock.family == LockFamily::Flock) * FLOCK_BIT
 }
 
+fn get_max_length(class: u16) -> u64 {
+    u64::MAX >> (class & LENGTH_MASK)
+}
+
 fn build_owner_key(file: FileId, lock: &FileLock, end: u64) -> OwnerKey {
     ((file, lock.session), ((lock.owner, (lock.family == LockFamily::Flock).into()), end))
 }
@@ -70,7 +74,11 @@ pub(super) fn list_owned_locks(
     lock: &FileLock,
     range: Range<u64>,
 ) -> Result<Vec<FileLock>> {
-    let keys = [range.start.saturating_sub(1), u64::MAX].map(|end| build_owner_key(file, lock, end));
+    // An unbounded scan would pass the tombstones of all locks that the owner has released after `range`.
+    let classes = LOCK_CLASSES.get_row(view, &file)?.unwrap_or_default().into_keys();
+    let lengths = classes.filter(|class| (class ^ get_class(lock)) & FLOCK_BIT == 0).map(get_max_length);
+    let last_end = range.end.saturating_add(lengths.max().unwrap_or(0));
+    let keys = [range.start.saturating_sub(1), last_end].map(|end| build_owner_key(file, lock, end));
     let mut locks = Vec::new();
     if has_session_lock(view, lock.session, file)? {
         visit_locks(view, OWNED_LOCKS, keys.into(), |held| {
@@ -94,7 +102,7 @@ pub(crate) fn list_conflicts(
             && (class | own_class) & EXCLUSIVE_BIT != 0
     };
     for class in LOCK_CLASSES.get_row(view, &file)?.unwrap_or_default().into_keys().filter(can_conflict) {
-        let last_end = lock.range.end.saturating_sub(1).saturating_add(u64::MAX >> (class & LENGTH_MASK));
+        let last_end = lock.range.end.saturating_sub(1).saturating_add(get_max_length(class));
         let keys =
             [lock.range.start, last_end].map(|end| ((file, class), (end, (SessionId(u64::MAX), u64::MAX))));
         let earlier_count = conflicts.len();

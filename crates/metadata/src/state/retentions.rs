@@ -10,6 +10,8 @@ use crate::failure::Result;
 
 /// A retention outlasts its session by this many hourly sweeps.
 pub(crate) const RETENTION_SWEEP_COUNT: u32 = 24;
+/// The key of the files that are retained for all sessions whose locks were unknown. No session has this ID.
+pub(crate) const SHARED_RETENTION: SessionId = SessionId(0);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RetentionRecord {
@@ -25,7 +27,7 @@ pub(crate) struct RetentionRecord {
 pub(crate) struct RetainFiles {
     pub session: SessionId,
     pub files: Vec<FileId>,
-    /// Other clients may have these files open, so this session's client cannot release them.
+    /// The session's locks are unknown, so `files` are added to [`SHARED_RETENTION`], which it then holds with the others.
     pub is_shared: bool,
 }
 
@@ -43,7 +45,12 @@ pub(crate) fn retain_files(
             sweep_count: 0,
         };
         RETENTIONS.put_row(transaction, &session, &retention);
-        RETAINED_FILES.put_row(transaction, &session, &files);
+        if !is_shared {
+            RETAINED_FILES.put_row(transaction, &session, &files);
+        } else if !files.is_empty() {
+            let earlier_files = RETAINED_FILES.get_row(transaction, &SHARED_RETENTION)?.unwrap_or_default();
+            RETAINED_FILES.put_row(transaction, &SHARED_RETENTION, &[earlier_files, files].concat());
+        }
     }
     Ok(())
 }

@@ -89,7 +89,7 @@ fn a_retention_expires_a_day_after_its_session() {
     assert_eq!(decode_value(&apply_change(Change::SweepRetentions)), Ok(vec![session]));
 }
 
-/// Counts the bytes of the rows that are read.
+/// Counts the bytes of the rows that are read or written.
 struct MeteredView(MemoryView, AtomicUsize);
 
 impl View for MeteredView {
@@ -112,7 +112,9 @@ impl View for MeteredView {
 
 /// Discards all changes.
 impl Transaction for MeteredView {
-    fn put_value(&mut self, _: Vec<u8>, _: Vec<u8>) {}
+    fn put_value(&mut self, _: Vec<u8>, value: Vec<u8>) {
+        *self.1.get_mut() += value.len();
+    }
     fn delete_value(&mut self, _: Vec<u8>) {}
     fn roll_back_command(&mut self) {}
 }
@@ -151,6 +153,24 @@ fn a_lock_request_does_not_read_the_unrelated_locks_of_its_file() {
         }
         assert!(view.1.into_inner() < 1000);
     }
+}
+
+#[test]
+fn a_refused_lock_request_does_not_rewrite_the_locks_of_its_owner() {
+    let (mut view, session) = open_first_session();
+    let (family, kind) = (LockFamily::Fcntl, LockKind::Exclusive);
+    let build_lock = |owner, range| FileLock { session, owner, pid: 1, family, kind, range };
+    assert!((0..2000).all(|index| request_lock(
+        &mut view,
+        index,
+        build_lock(index.min(1), 2 * index..2 * index + 1)
+    )));
+    let mut view = MeteredView(view, AtomicUsize::new(0));
+    assert!(
+        file_locks::set_file_lock(&mut view, FileId::ROOT, build_lock(1, 0..u64::MAX))
+            .is_ok_and(|is_granted| !is_granted)
+    );
+    assert!(view.1.into_inner() < 1000);
 }
 
 #[test]

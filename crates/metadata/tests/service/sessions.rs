@@ -407,3 +407,21 @@ async fn the_client_is_asked_about_a_lock_that_a_late_request_has_taken() {
         assert!(is_deleted_soon(&fixture, file).await);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn orphans_are_retained_until_the_last_session_with_unknown_locks_is_released() {
+    let fixture = Fixture::start();
+    let file = fixture.create_file(ROOT, "file").await;
+    let (dead, paused) = (fixture.open_session(1).await, fixture.open_session(2).await);
+    open_file(&fixture, paused, file, 4).await;
+    fixture.change_leader();
+    sleep(10 * SECOND).await;
+    fixture.unlink_file(ROOT, "file").await;
+    sleep(SESSION_TIMEOUT).await;
+    fixture.call(EvictSession { session: dead }).await.unwrap();
+    assert!(!is_deleted_soon(&fixture, file).await);
+    fixture.change_leader();
+    assert!(!is_deleted_soon(&fixture, file).await);
+    fixture.call(CloseSession { session: paused }).await.unwrap();
+    assert!(is_deleted_soon(&fixture, file).await);
+}

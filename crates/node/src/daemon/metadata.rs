@@ -80,10 +80,15 @@ pub fn format_metadata_replica(configuration: &Configuration) -> Result<()> {
 }
 
 /// Each replica uses its own state, so that a follower refuses a revoked peer's Raft messages too.
-async fn follow_revocations(store: Arc<RaftStore>, filter: Arc<RevocationFilter>) {
+async fn follow_revocations(
+    store: Arc<RaftStore>,
+    filter: Arc<RevocationFilter>,
+    transport: Arc<TlsTransport>,
+) {
     loop {
         let view = store.get_view();
         if let Ok(Ok(names)) = tokio::task::spawn_blocking(move || list_revoked_names(&*view)).await {
+            transport.set_revoked_names(&names);
             filter.set_revoked_names(names);
         }
         tokio::time::sleep(REVOCATION_POLL_INTERVAL).await;
@@ -177,12 +182,12 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
         let service = MetadataService::start(service_runtime, transport.clone(), store.clone(), options);
         context.runtime.spawn(maintain_replica_connections(
             context.runtime.clone(),
-            transport,
+            transport.clone(),
             store.clone(),
         ));
         let refusal = Frame::encode(&Err::<(), _>(MetadataError::Revoked));
         let filter = RevocationFilter::new(store.create_service(service.clone()), refusal);
-        context.runtime.spawn(follow_revocations(store.clone(), filter.clone()));
+        context.runtime.spawn(follow_revocations(store.clone(), filter.clone(), transport));
         context.runtime.spawn(resign_after_listener_stalls(store.clone(), listener.get_stall_signal()));
         context.runtime.spawn(listener.serve_with_client_runtime(filter, client_tokio.handle().clone()));
         context.runtime.spawn(send_node_reports(

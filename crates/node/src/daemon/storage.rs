@@ -110,11 +110,17 @@ fn activate_target(disk: &DiskStore, directory: &Path) {
     disk.start_reclamation();
 }
 
-async fn follow_revocations(metadata: MetadataClient, filter: Arc<RevocationFilter>, directory: Arc<Path>) {
+async fn follow_revocations(
+    metadata: MetadataClient,
+    filter: Arc<RevocationFilter>,
+    transport: Arc<TlsTransport>,
+    directory: Arc<Path>,
+) {
     let mut saved_names = None;
     loop {
         tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
         if let Ok(names) = metadata.call(ListRevokedNames, None).await {
+            transport.set_revoked_names(&names);
             filter.set_revoked_names(names.clone());
             if saved_names.replace(names.clone()).as_ref() != Some(&names) {
                 let directory = directory.clone();
@@ -184,7 +190,7 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 || true,
             ));
             let registration =
-                StorageServer::start(runtime.clone(), transport, metadata.clone(), options, stores);
+                StorageServer::start(runtime.clone(), transport.clone(), metadata.clone(), options, stores);
             let server = wait_for_registration(registration).await?;
             delete_unused_records(&disk_ids);
             disks.iter().zip(&directories).for_each(|(disk, directory)| activate_target(disk, directory));
@@ -203,6 +209,7 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
             runtime.spawn(follow_revocations(
                 metadata.clone(),
                 filter.clone(),
+                transport,
                 configuration.get_directory().into(),
             ));
             runtime.spawn(listener.serve(filter));

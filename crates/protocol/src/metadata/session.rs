@@ -23,6 +23,7 @@ define_requests! {
         AcquirePageLease => super::LayoutGrant,
         WaitForPageRecalls => (),
         RequestAllowance => super::QuotaDecision,
+        HoldGeneration => (),
     }
 }
 
@@ -88,6 +89,8 @@ pub struct Renewal {
     /// The page leases from before each generation are not extended. Repeated until an update leaves them out.
     pub page_recalls: Vec<(FileId, Generation)>,
     pub quota_revision: super::QuotaRevision,
+    /// The leader's, which the times of writes follow.
+    pub wall_time: Option<stripefs_layout::Timestamp>,
 }
 
 /// Returns the layout for reading, with a page lease if the leader can grant one.
@@ -102,6 +105,14 @@ pub struct AcquirePageLease {
 pub struct WaitForPageRecalls {
     pub session: Option<SessionId>,
     pub file: FileId,
+}
+
+/// Postpones the truncates, time changes and swaps of `file` for `duration`, up to a limit, because they follow each
+/// other faster than the sender can finish a call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HoldGeneration {
+    pub file: FileId,
+    pub duration: std::time::Duration,
 }
 
 /// Releases all of the session's locks or, if it has expired, the open files that are retained for it.

@@ -142,6 +142,7 @@ impl System {
                 time: BootTime(u64::MAX),
             },
             exceeds_budget: false,
+            prior_sequence: None,
             modification_time: Timestamp::default(),
             operation: Operation::Write { offset: 0, data: create_payload(value) },
         };

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use stripefs_protocol::metadata::{CheckLeader, MetadataError, WaitForLeadership};
 
 use super::{Error, Leader, MetadataClient, RETRY_BACKOFF, Route, Shared, is_connection_error};
@@ -48,7 +48,8 @@ impl MetadataClient {
         if let Some(leader) = self.0.state.lock().leader {
             return Ok(leader);
         }
-        let route = self.probe_replicas().await?;
+        // Boxed to keep this rare path out of the size and the type of every call's future.
+        let route = self.probe_replicas().boxed().await?;
         let leader = self.record_leader(&mut self.0.state.lock(), route);
         if let Some(relay) = route.relay {
             tracing::warn!(leader = %route.address, %relay, "cannot reach the metadata leader; a follower relays the calls");

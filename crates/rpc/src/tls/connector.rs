@@ -1,5 +1,6 @@
 //! The connecting side: one queue and one task for each connection in use.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
@@ -19,7 +20,7 @@ use stripefs_protocol::timing::{POLL_QUIET_DURATION, SILENCE_TIMEOUT};
 use stripefs_runtime::Runtime;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 
 use super::admission::SERVER_MARKER;
 use super::bulk_queue::BulkQueue;
@@ -30,6 +31,7 @@ use super::socket::{Progress, SocketPair, TlsStream, split_socket};
 use super::transit::get_time_since;
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
 use super::{TICK_INTERVAL, count_ticks, create_ticker};
+use crate::credential::parse_identity;
 use crate::{Credential, Lane, Role, RpcError, Transfer, Transport};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
@@ -71,6 +73,7 @@ struct Shared {
     bulk_queue: BulkQueue,
     send_credits: LinkCredits,
     receive_credits: LinkCredits,
+    revoked_names: watch::Sender<BTreeSet<String>>,
     /// Packets are queued under this lock, so a task can remove its empty channel without a race.
     channels: RwLock<FxHashMap<(SocketAddr, Lane), Arc<Channel>>>,
 }
@@ -141,8 +144,16 @@ impl TlsTransport {
             bulk_queue: BulkQueue::new(&tokio::runtime::Handle::current()),
             send_credits: LinkCredits::new(runtime.clone()),
             receive_credits: LinkCredits::new(runtime),
+            revoked_names: Default::default(),
             channels: RwLock::default(),
         })))
+    }
+
+    /// Refuses to send to servers with these credential names, also on open connections.
+    pub fn set_revoked_names(&self, names: &BTreeSet<String>) {
+        if *self.0.revoked_names.borrow() != *names {
+            self.0.revoked_names.send_replace(names.clone());
+        }
     }
 
     /// Returns the number of connections that are open or being opened.
@@ -288,7 +299,14 @@ impl Shared {
                 if lane == Lane::Control { 0 } else { TlsTransport(self.clone()).ping_peer(channel.address) }
             };
             let result = match Box::pin(self.connect(&channel, &progress)).await {
-                Ok(stream) => channel.run_connection(stream, &progress, &self, ping_peer).await,
+                Ok((stream, name)) => tokio::select! {
+                    biased;
+                    () = self.wait_for_revocation(&name) => {
+                        let reason = format!("its credential {name:?} is revoked");
+                        Err(RpcError::ConnectionLost { address: channel.address, reason })
+                    }
+                    result = channel.run_connection(stream, &progress, &self, ping_peer) => result,
+                },
                 Err(error) => Err(convert_connect_error(channel.address, &error)),
             };
             if let Err(error) = result {
@@ -304,7 +322,16 @@ impl Shared {
         }
     }
 
-    async fn connect(&self, channel: &Channel, progress: &Arc<Progress>) -> io::Result<TlsStream> {
+    async fn wait_for_revocation(&self, name: &str) {
+        drop(self.revoked_names.subscribe().wait_for(|names| names.contains(name)).await);
+    }
+
+    /// Also returns the name in the server's credential.
+    async fn connect(
+        &self,
+        channel: &Channel,
+        progress: &Arc<Progress>,
+    ) -> io::Result<(TlsStream, Arc<str>)> {
         let is_expected = || {
             channel.check_calls();
             true
@@ -329,13 +356,15 @@ impl Shared {
         Err(create_silence_error())
     }
 
-    async fn run_handshake(&self, socket: SocketPair) -> io::Result<TlsStream> {
-        let (mut reader, mut writer) = connect_tls(self.config.clone(), socket).await?;
+    async fn run_handshake(&self, socket: SocketPair) -> io::Result<(TlsStream, Arc<str>)> {
+        let ((mut reader, mut writer), certificate) = connect_tls(self.config.clone(), socket).await?;
+        let (_, name) =
+            parse_identity(&certificate).map_err(|cause| wire::create_protocol_error(cause.to_string()))?;
         // In TLS 1.3, a refusal of this side's certificate arrives only here.
         let version = reader.read_u32().await?;
         wire::write_version(&mut writer).await?;
         wire::check_version(version)?;
-        Ok((reader, writer))
+        Ok(((reader, writer), name))
     }
 }
 

@@ -19,17 +19,24 @@ use crate::credential::SERVER_NAME;
 /// Bounds the records that hold one fragmented handshake message, which rustls limits to 64 KiB.
 const MAX_PENDING_SIZE: usize = 128 << 10;
 
+/// Also returns the peer's verified certificate.
 pub(super) async fn connect_tls<R: AsyncRead + Unpin, W: AsyncWrite + Unpin>(
     config: Arc<ClientConfig>,
     mut stream: (R, W),
-) -> io::Result<(RecordReader<R>, RecordWriter<W>)> {
+) -> io::Result<((RecordReader<R>, RecordWriter<W>), CertificateDer<'static>)> {
     let server_name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
     let mut connection = {
         let _gate = enter_gate()?;
         UnbufferedClientConnection::new(config, server_name).map_err(convert_tls_error)?
     };
     exchange_records(&mut connection, &mut stream).await?;
-    Ok(create_streams(connection, stream))
+    let certificate = get_peer_certificate(&connection)?;
+    Ok((create_streams(connection, stream), certificate))
+}
+
+fn get_peer_certificate(connection: &rustls::CommonState) -> io::Result<CertificateDer<'static>> {
+    let certificate = connection.peer_certificates().and_then(<[_]>::first).cloned();
+    certificate.ok_or_else(|| create_protocol_error("the peer has no certificate"))
 }
 
 /// Also returns the peer's verified certificate.
@@ -39,8 +46,7 @@ pub(super) async fn accept_tls<R: AsyncRead + Unpin, W: AsyncWrite + Unpin>(
 ) -> io::Result<((RecordReader<R>, RecordWriter<W>), CertificateDer<'static>)> {
     let mut connection = UnbufferedServerConnection::new(config).map_err(convert_tls_error)?;
     exchange_records(&mut connection, &mut stream).await?;
-    let certificate = connection.peer_certificates().and_then(<[_]>::first).cloned();
-    let certificate = certificate.ok_or_else(|| create_protocol_error("the peer has no certificate"))?;
+    let certificate = get_peer_certificate(&connection)?;
     Ok((create_streams(connection, stream), certificate))
 }
 

@@ -91,3 +91,19 @@ fn the_cluster_id_depends_only_on_the_authority() {
     assert_eq!(get_id(&first, Role::Client), get_id(&first, Role::Server));
     assert_ne!(get_id(&first, Role::Client), get_id(&second, Role::Client));
 }
+
+#[tokio::test]
+async fn a_revoked_server_gets_no_call_on_an_open_or_a_new_connection() {
+    let authority = Authority::generate().unwrap();
+    let (address, _) = crate::support::start_listener(&authority, std::sync::Arc::new(EchoService));
+    let transport = TlsTransport::new(&authority.issue_credential(Role::Client, "client").unwrap());
+    let call_server = |lane| transport.call_frame(address, lane, Frame::default());
+    call_server(Lane::Control).await.unwrap();
+    transport.set_revoked_names(&["server".into()].into());
+    for lane in [Lane::Control, Lane::Background] {
+        let error = call_server(lane).await.unwrap_err();
+        assert!(error.to_string().contains("is revoked"), "{error}");
+    }
+    transport.set_revoked_names(&Default::default());
+    call_server(Lane::Control).await.unwrap();
+}

@@ -164,6 +164,7 @@ impl DirectWriter {
             id: WriteId { client: ClientId(1), number: self.write_count, watermark: self.write_count },
             deadline,
             page_ordering: Default::default(),
+            prior_sequence: None,
             modification_time: Timestamp::default(),
             operation: Operation::Write { offset, data: Payload::new(vec![0xee].into()) },
         };

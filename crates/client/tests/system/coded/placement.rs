@@ -29,3 +29,23 @@ async fn files_that_are_written_at_the_same_time_share_no_target() {
     sleep_seconds(10).await;
     assert_eq!(write_file(4).await.1, idle_targets);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_to_an_existing_object_does_not_wait_for_groups_in_a_metadata_outage() {
+    let setup = CodedFile::start(6, 1).await;
+    setup.file.write_at(0, create_data(1, 1)).await.unwrap();
+    setup.link.set_interceptor(|request| match request {
+        Request::Metadata(_) => Fault::Refuse,
+        Request::Storage(_) => Fault::None,
+    });
+    let start_time = tokio::time::Instant::now();
+    for index in 0..8 {
+        setup.file.write_at(index * UNIT, create_data(2, UNIT)).await.unwrap();
+    }
+    assert!(start_time.elapsed().as_secs() < 4);
+    sleep_seconds(10).await;
+    setup.link.clear_interceptor();
+    sleep_seconds(2).await;
+    setup.assert_content(&create_data(2, 8 * UNIT)).await;
+    setup.write_units(1, 8).await;
+}

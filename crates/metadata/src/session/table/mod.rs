@@ -119,8 +119,8 @@ pub(crate) struct SessionTable {
     pub locks: LayoutLockIndex,
     page_leases: PageLeaseIndex,
     retentions: BTreeMap<SessionId, Vec<FileId>>,
-    /// What is retained if a session expires whose locks this leader has never learned.
-    inherited_orphans: Vec<FileId>,
+    /// The sessions that hold the shared retention.
+    sharing_sessions: BTreeSet<SessionId>,
     unknown_session_count: usize,
     /// Those of them that were not silent at the last confirmation.
     awaited_session_count: usize,

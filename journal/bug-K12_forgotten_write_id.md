@@ -1,0 +1,17 @@
+# A write was applied twice after its object had forgotten it
+
+**Found by.** The project's notes had it as untested.
+
+**Symptom.** A client's write was applied, but its reply was lost. After 16,384 other clients had written to the object, the retry was applied again, and replaced their bytes.
+
+**Cause.** An object keeps the write IDs of 16,384 clients, and took an unknown ID for a new write.
+
+**Fix.** A write can carry a sequence that the object had committed before its first attempt. The primary refuses it if it may have forgotten a write after that sequence. A client without an unanswered attempt then takes the current sequence; any other fails with `EIO`, and the write was applied once or never.
+
+Asking for that sequence would cost each first write a round trip. So the 8,192 clients with the oldest writes are never forgotten, and no write needs the sequence until an object has that many.
+
+A larger table would only move the limit, since each process has a new client ID, and the table must fit into one message.
+
+**Test.** `a_write_is_not_repeated_after_its_object_has_forgotten_it` in `crates/client/tests/system/scale.rs`.
+
+**Cost.** From 8,192 writers of an object on, each client sends its first write twice. From 16,384 on, each write scans the table, and a write that a crashed worker has sent but the object has not applied fails with `EIO`.
