@@ -44,7 +44,12 @@ pub(super) fn begin_migration(
 }
 
 pub(super) fn replace_destinations(update: &mut FileUpdate, moves: &[Move]) -> Result<(), UpdateError> {
-    get_unswapped_migration(&mut update.record)?.retry_count += 1;
+    // The first destination of a replica that is newer than the migration replaces none.
+    let mut copies = update.record.objects.iter().flat_map(|object| object.list_copies());
+    let is_retry =
+        copies.any(|copy| copy.is_leaving() && moves.iter().any(|planned| planned.source == copy.id));
+    drop(copies);
+    get_unswapped_migration(&mut update.record)?.retry_count += u8::from(is_retry);
     add_destinations(update, moves)
 }
 

@@ -145,3 +145,24 @@ async fn a_cancelled_drain_aborts_its_queued_repacks() {
     }
     assert!(aborted_count >= 2, "{aborted_count}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_migration_finishes_although_its_file_gains_many_components() {
+    let setup = start_pools(3, 3, 0).await;
+    let mut striping =
+        Striping { placement: select_pool("old"), ..Striping::new(UNIT, StripeCount::AtMost(1)) };
+    striping.components = vec![striping.components[0].clone(); 12];
+    (0..11).for_each(|index| striping.components[index].end = (40 + index as u64) * UNIT);
+    let options = OpenOptions { striping: Some(striping), ..OpenOptions::for_creating(0o644) };
+    let file = setup.client.open_path(ROOT, "/file", &options).await.unwrap();
+    let file = CodedFile { file, values: Mutex::new(vec![0; UNIT_COUNT as usize]) };
+    write_units(&file, 0..40).await;
+    let id = setup.start_migration(&file, select_pool("new"), Some(UNIT)).await;
+    for index in 40..UNIT_COUNT {
+        sleep_seconds(1).await;
+        write_units(&file, index..index + 1).await;
+    }
+    assert_eq!(setup.wait_for_migration(id).await, MigrationPhase::Finished);
+    setup.wait_until_empty(&[0, 1, 2]).await;
+    file.assert_content().await;
+}
