@@ -12,3 +12,6 @@
 **Test.** `page_leases::a_cancellation_waits_for_the_recall_of_a_committed_change`.
 
 **Cost.** A cancellation waits up to 3.5 s for a dead mount, as the call would have.
+
+**Simulator.** With this fix, broken links no longer showed the defect `skip-change-log`: a search of 200 CPU minutes found no seed. Its test
+now crashes nodes instead, which showed the same stale page in 1 of 120 seeds.

@@ -163,7 +163,8 @@ fn a_primary_that_forgets_subscriptions_leaves_stale_pages() {
 
 #[test]
 fn a_change_that_only_its_writer_recalls_leaves_stale_pages() {
-    assert_defect_is_found(Defect::SkipChangeLog, Some(Fault::BrokenLink), is_stale_page);
+    // A writer that survives recalls even a change that has failed, so only a dead one needs the log.
+    assert_defect_is_found(Defect::SkipChangeLog, Some(Fault::Crash), is_stale_page);
 }
 
 #[test]
