@@ -65,9 +65,16 @@ fn run_under_writes(cluster: &TestCluster, name: &str, mut content: Vec<u8>, act
 #[test]
 fn a_rebalance_follows_its_plan_across_a_restart_and_stays_within_pools() {
     let (file_count, length) = (48, 256 * KIB);
-    let cluster = TestCluster::start(2, 1);
+    // The plan needs equal capacities, and targets without one divide their file system's.
+    let server = ServerOptions { capacity_bytes: Some(1 << 30), ..ServerOptions::default() };
+    let cluster = TestCluster::start_with_options(&ClusterOptions {
+        server_count: 2,
+        mount_count: 1,
+        server,
+        ..ClusterOptions::default()
+    });
     create_files(&cluster, "data", file_count, length);
-    cluster.run_command("server add --targets 2");
+    cluster.run_command("server add --targets 2 --capacity 1G");
     cluster.run_command("server add --pool flash");
     wait_for_stored_bytes(&cluster, 24 * MIB);
     let plan = cluster.query_json("rebalance --dry-run");
