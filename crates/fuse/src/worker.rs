@@ -146,6 +146,13 @@ impl Worker {
         })
     }
 
+    /// Must precede the exit. The kernel takes these pages for stored, so an unmount does not wait for them.
+    pub async fn wait_for_deferred_pages(&self) {
+        while crate::kernel_inode::count_deferred_pages() > 0 {
+            sleep(DRAIN_POLL_INTERVAL).await;
+        }
+    }
+
     /// Stops reading requests for good, and returns once this process is a [drained](Predecessor::Drained)
     /// predecessor. If requests are slow, as in an outage, it keeps serving and tries again later.
     pub async fn drain_requests(&self) {

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use serde::{Deserialize, Serialize};
 use stripefs_client::{Bytes, FileId};
@@ -34,6 +35,19 @@ struct Entry {
     is_queued: bool,
 }
 
+/// The number of entries in this process.
+static PAGE_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        PAGE_COUNT.fetch_sub(1, Ordering::SeqCst);
+    }
+}
+
+pub(crate) fn count_deferred_pages() -> usize {
+    PAGE_COUNT.load(Ordering::SeqCst)
+}
+
 /// One file's pages, by offset. Each has at most one entry, because its next read or write-back waits for that.
 #[derive(Default)]
 pub(super) struct DeferredPages {
@@ -45,6 +59,7 @@ pub(super) struct DeferredPages {
 
 impl DeferredPages {
     pub(super) fn insert_page(&mut self, offset: u64, record: Record<DeferredPage>, is_queued: bool) {
+        PAGE_COUNT.fetch_add(1, Ordering::SeqCst);
         self.last_serial_number += 1;
         self.entries.insert(offset, Entry { serial_number: self.last_serial_number, record, is_queued });
         self.queue.extend(is_queued.then_some(offset));

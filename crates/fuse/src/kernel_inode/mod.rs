@@ -38,6 +38,7 @@ use stripefs_handover::{Record, Store};
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::connection::{Connection, LOCK_ATTRIBUTE, is_own_thread};
+pub(crate) use self::deferred_pages::count_deferred_pages;
 pub(crate) use self::invalidation::ChangeExtent;
 pub(crate) use self::page_recovery::{PageState, restore_pages};
 use self::pages::Pages;

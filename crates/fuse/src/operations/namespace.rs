@@ -66,6 +66,9 @@ impl FileSystem {
         }
         let (user, changes_size) = (caller.get_user(), changes.size.is_some());
         let grants_privileges = changes.mode.is_some_and(has_set_id);
+        if changes.modification_time.is_some() {
+            inode.wait_for_deferred_pages(0..u64::MAX).await;
+        }
         let extent = changes.size.map(|size| ChangeExtent::Truncate { size });
         let change = Box::pin(async {
             match open_file {

@@ -308,3 +308,24 @@ fn truncate_starts_without_dirty_pages() {
         assert_each_page_has(&remote, 2);
     });
 }
+
+#[test]
+fn unmount_loses_no_deferred_page() {
+    run_with_cluster("defaults", |cluster| {
+        let [file, remote] = create_file(cluster, MIB);
+        let mapping = Mapping::new(&file, MIB);
+        drop(file);
+        store_to_each_page(&mapping, MIB, 2);
+        let pause = pause_storage_servers(cluster);
+        inject_fault(cluster, KILL);
+        wait_until("all pages are dropped", || mapping.count_cached_pages() == 0);
+        drop(mapping);
+        rustix::mount::unmount(cluster.get_mount_point(0), rustix::mount::UnmountFlags::DETACH).unwrap();
+        // A worker that did not wait would exit within this time.
+        thread::sleep(std::time::Duration::from_secs(1));
+        drop(pause);
+        wait_until("all pages are stored", || {
+            read_content(&remote).chunks(PAGE_SIZE).all(|page| page[0] == 2)
+        });
+    });
+}

@@ -341,8 +341,15 @@ impl Supervisor {
             return result;
         }
         self.worker.send_message(&SupervisorMessage::Stop, &[]);
-        _ = timeout(WORKER_STOP_TIMEOUT, async { while self.worker.receive_message().await.is_ok() {} })
-            .await;
+        // A worker that still has a heartbeat is storing the pages of mappings.
+        let get_heartbeat_count = || self.memory.get_header().heartbeat_count.load(Ordering::SeqCst);
+        loop {
+            let heartbeat_count = get_heartbeat_count();
+            let exit = async { while self.worker.receive_message().await.is_ok() {} };
+            if timeout(WORKER_STOP_TIMEOUT, exit).await.is_ok() || get_heartbeat_count() == heartbeat_count {
+                break;
+            }
+        }
         Err(MountError::Busy(self.description.get_mount_point()).into())
     }
 }

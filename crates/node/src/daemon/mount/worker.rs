@@ -99,10 +99,12 @@ async fn serve_mount(configuration: &Configuration, context: &NodeContext, chann
     }
     context.runtime.spawn(keep_session_open(client.clone()));
 
-    tokio::select! {
-        result = worker.wait_for_unmount() => result?,
-        result = obey_supervisor(&worker, channel, predecessor) => result?,
-    }
+    let result = tokio::select! {
+        result = worker.wait_for_unmount() => result.map_err(anyhow::Error::from),
+        result = obey_supervisor(&worker, channel, predecessor) => result,
+    };
+    worker.wait_for_deferred_pages().await;
+    result?;
     if !matches!(timeout(SESSION_CLOSE_TIMEOUT, client.close()).await, Ok(Ok(()))) {
         tracing::warn!("the session was not closed; its locks remain until it expires");
     }
