@@ -9,10 +9,13 @@ use stripefs_layout::intersect_ranges;
 
 use super::buffers::{Buffer, read_vector};
 use super::system_call::SystemCall;
-use super::{Device, SLEEP_TIMEOUT, Thread, Transfer, get_identity, run_blocking};
+use super::{Device, Thread, Transfer, get_identity, run_blocking};
 
 /// Bounds the cache's size, and the time in which a thread ID must not be reused.
 const CACHE_LIFETIME: Duration = Duration::from_millis(100);
+
+/// A thread that keeps running has submitted an asynchronous read. The wait continues for one that gets no processor.
+const CALL_TIMEOUT: Duration = Duration::from_millis(1);
 
 /// The shared mappings of threads. Each `mmap` drops its file's pages, so they stay complete until a page is filled.
 struct MappingCache {
@@ -81,29 +84,31 @@ impl Thread {
         transfer: Transfer,
         fill_number: u64,
     ) -> Option<Vec<(u64, Range<usize>)>> {
-        let cached_mappings = access_cache(fill_number, |cache| cache.get(&self.0).cloned());
-        if cached_mappings.as_ref().is_some_and(Vec::is_empty) {
+        let mappings = match access_cache(fill_number, |cache| cache.get(&self.0).cloned()) {
+            Some(mappings) => mappings,
+            None => {
+                let mappings = run_blocking(move || self.list_shared_mappings(device)).await?;
+                access_cache(fill_number, |cache| cache.insert(self.0, mappings.clone()));
+                mappings
+            }
+        };
+        if mappings.is_empty() {
             return Some(Vec::new());
         }
-        let SystemCall::Read { descriptor, arguments, .. } = SystemCall::read(self, SLEEP_TIMEOUT).await?
+        let SystemCall::Read { descriptor, arguments, .. } = SystemCall::read(self, CALL_TIMEOUT).await?
         else {
             return None;
         };
         let ReadArguments { buffer, is_vectored, offset } = arguments?;
         let addresses = buffer.address..buffer.address.saturating_add(buffer.length);
         let is_outside = |mapping: &Range<u64>| intersect_ranges(mapping, &addresses).is_empty();
-        if !is_vectored && cached_mappings.is_some_and(|mappings| mappings.iter().all(is_outside)) {
+        if !is_vectored && mappings.iter().all(is_outside) {
             return Some(Vec::new());
         }
         run_blocking(move || {
             let buffers =
                 if is_vectored { read_vector(self, buffer, libc::UIO_MAXIOV as u64)? } else { vec![buffer] };
-            let mappings = self.list_shared_mappings(device)?;
-            access_cache(fill_number, |cache| cache.insert(self.0, mappings.clone()));
-            if mappings.is_empty()
-                || get_identity(&self.find_path(&format!("fd/{descriptor}"))?).ok()?
-                    != (device, transfer.file)
-            {
+            if get_identity(&self.find_path(&format!("fd/{descriptor}"))?).ok()? != (device, transfer.file) {
                 return None;
             }
             let reply_range = transfer.offset..transfer.offset + transfer.length;

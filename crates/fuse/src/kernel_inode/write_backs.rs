@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use stripefs_client::{Attributes, Bytes, Error, File};
 use stripefs_protocol::page_lease::WHOLE_FILE;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use super::deferred_pages::{DeferredPage, DeferredPages};
 use super::invalidation::LOCKED_PAGE_TIMEOUT;
@@ -40,11 +40,17 @@ pub(super) struct WriteBacks {
     /// The offset and the reply time of the last write-back, if it had one page and no sync has followed it.
     last_single_page: Option<(u64, Instant)>,
     pub(super) sweep_start: Arc<Notify>,
+    permits: Option<Arc<Semaphore>>,
     started_count: u64,
     running_count: usize,
 }
 
 impl WriteBacks {
+    /// Bounds the file's running write-backs. The kernel sends thousands at once for scattered pages.
+    fn get_permits(&mut self) -> Arc<Semaphore> {
+        self.permits.get_or_insert_with(|| Arc::new(Semaphore::new(MAX_CONCURRENT_BATCH_COUNT))).clone()
+    }
+
     /// Returns whether the page at `offset` continues an invalidation that the kernel has started, as every `mmap`
     /// does. Any other write-back sends all of its requests at once.
     fn continues_invalidation(&self, offset: u64) -> bool {
@@ -75,7 +81,12 @@ impl KernelInode {
             self.wait_for_deferred_pages(range.clone()).await;
         }
         let (inode, pages) = (self.clone(), data.clone());
-        let mut store = async move { inode.store_pages(offset, pages).await }.boxed();
+        let permits = self.pages.lock().write_backs.get_permits();
+        let mut store = async move {
+            let _permit = permits.acquire().await;
+            inode.store_pages(offset, pages).await
+        }
+        .boxed();
         let result = tokio::select! {
             biased;
             result = &mut store => result,
