@@ -11,7 +11,7 @@ use std::ops::Range;
 use stripefs_layout::{Version, intersect_ranges, merge_ranges};
 
 /// A client whose watch was forgotten starts again.
-const MAX_WATCH_COUNT: usize = 64;
+const MAX_WATCH_COUNT: usize = 1024;
 const MAX_WRITTEN_RANGE_COUNT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

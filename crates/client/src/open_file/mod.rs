@@ -101,6 +101,7 @@ pub(crate) struct OpenFile {
     /// Wakes the tasks of the file's page leases.
     pub(crate) lease_changed: Notify,
     page_lease_holder: Mutex<std::sync::Weak<LeaseHolder>>,
+    watch_permits: tokio::sync::Semaphore,
     publications: Mutex<Publications>,
     batch_finished: Notify,
     batcher: Mutex<group_commit::WriteBatcher>,
@@ -135,6 +136,7 @@ impl OpenFile {
             strided_readers: Arc::default(),
             lease_changed: Notify::new(),
             page_lease_holder: Mutex::default(),
+            watch_permits: tokio::sync::Semaphore::new(write_back::MAX_CONCURRENT_WATCH_COUNT),
             publications: Mutex::default(),
             batch_finished: Notify::new(),
             batcher: Mutex::default(),

@@ -22,6 +22,9 @@ const MAX_SEPARATE_RUN_COUNT: usize = 8;
 /// After this many concurrent changes of a merged range, each pass splits it further.
 const MAX_CONFLICT_COUNT: usize = 2;
 
+/// Bounds a client's merged write-backs of one file. A primary forgets its oldest watch, so too many at once all fail.
+pub(super) const MAX_CONCURRENT_WATCH_COUNT: usize = 16;
+
 /// Ascending file ranges that do not touch.
 type Runs = Vec<Range<u64>>;
 
@@ -49,6 +52,13 @@ struct DirtyPages {
     has_discarded_stores: AtomicBool,
 }
 
+impl DirtyPages {
+    fn is_late(&self, file: &OpenFile) -> bool {
+        let has_lost_lease = |origin: &PageOrigin| origin.loss_count != Some(file.get_page_loss_count());
+        self.is_late.load(Relaxed) || self.origin.as_ref().is_some_and(has_lost_lease)
+    }
+}
+
 /// Returns the indices of `range` in a buffer that starts at the file offset `start`.
 fn to_indices(range: &Range<u64>, start: u64) -> Range<usize> {
     (range.start - start) as usize..(range.end - start) as usize
@@ -61,6 +71,7 @@ struct WriteBack<'a> {
     pages: &'a DirtyPages,
     /// The overflow of each object's last append, which may be uncopied.
     overflows: Vec<Range<u64>>,
+    max_separate_run_count: usize,
 }
 
 impl WriteBack<'_> {
@@ -75,25 +86,24 @@ impl WriteBack<'_> {
         }
     }
 
-    fn is_late(&self) -> bool {
-        let has_lost_lease = |origin: &PageOrigin| origin.loss_count != Some(self.file.get_page_loss_count());
-        self.pages.is_late.load(Relaxed) || self.pages.origin.as_ref().is_some_and(has_lost_lease)
-    }
-
     /// Returns the runs that were not stored. `runs` lie in one stripe unit, and are merged if they are several.
     async fn store_runs(&self, object: ObjectId, runs: Runs) -> Result<Runs> {
         let span = get_span(&runs);
         if runs.len() > 1 && self.may_lack_overflow(object, &span).await? {
             return Ok(runs);
         }
+        let _watch_permit;
         let operation = match runs.len() {
-            1 if !self.is_late() => Operation::WriteBack {
+            1 if !self.pages.is_late(self.file) => Operation::WriteBack {
                 offset: span.start,
                 data: slice_payload(&self.pages.data, self.pages.offset, &span),
                 read_version: None,
                 is_compared: false,
             },
-            _ => Operation::WatchRange { range: span },
+            _ => {
+                _watch_permit = self.file.watch_permits.acquire().await;
+                Operation::WatchRange { range: span }
+            }
         };
         let mut outcome = self.apply_operation(object, operation).await?;
         if let Outcome::Conflict(version) = outcome {
@@ -124,7 +134,7 @@ impl WriteBack<'_> {
         };
         let mut merged = BytesMut::from(stored.data.into_bytes());
         merged.resize((span.end - span.start) as usize, 0);
-        let is_compared = self.is_late();
+        let is_compared = pages.is_late(self.file);
         let origin = pages.origin.as_ref().filter(|_| is_compared);
         for run in runs {
             let indices = to_indices(run, pages.offset);
@@ -161,7 +171,7 @@ impl WriteBack<'_> {
         {
             let object = unit[0].object.ok_or(FileError::StaleHandle)?;
             let group_size =
-                if unit.len() > MAX_SEPARATE_RUN_COUNT { unit.len().div_ceil(part_count) } else { 1 };
+                if unit.len() > self.max_separate_run_count { unit.len().div_ceil(part_count) } else { 1 };
             groups.extend(
                 unit.chunks(group_size)
                     .map(|group| (object, Runs::from_iter(group.iter().map(|piece| piece.range.clone())))),
@@ -211,7 +221,9 @@ impl OpenFile {
         let (mut runs, mut conflict_count, mut part_count) = (merge_ranges(runs), 0, 1);
         while !runs.is_empty() {
             let (mut view, mut overflows) = (self.get_view(), Vec::new());
-            if runs.len() > MAX_SEPARATE_RUN_COUNT || view.get_known_size() < get_span(&runs).end {
+            // Each separate run of a late write-back would take three round trips too.
+            let max_separate_run_count = if pages.is_late(self) { 1 } else { MAX_SEPARATE_RUN_COUNT };
+            if runs.len() > max_separate_run_count || view.get_known_size() < get_span(&runs).end {
                 let snapshot = self.query_snapshot().await?;
                 runs =
                     merge_ranges(runs.into_iter().map(|run| run.start..run.end.min(snapshot.size)).collect());
@@ -226,7 +238,7 @@ impl OpenFile {
                 self.get_writable_view(get_span(&runs)).await?;
                 continue;
             }
-            runs = WriteBack { file: self, view: &view, pages: &pages, overflows }
+            runs = WriteBack { file: self, view: &view, pages: &pages, overflows, max_separate_run_count }
                 .store_all(runs, part_count)
                 .await?;
             conflict_count += 1;

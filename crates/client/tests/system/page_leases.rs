@@ -721,3 +721,23 @@ async fn a_new_epoch_recalls_no_page_that_nobody_has_changed() {
     sleep_seconds(2).await;
     assert!(mount.file.get_generation() > generation && mount.content.lock().page.is_some());
 }
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_late_write_backs_do_not_evict_each_others_watches() {
+    const COUNT: usize = 2000;
+    let cluster = Cluster::start().await;
+    let mount = Mount::start(&cluster).await;
+    mount.file.write_at(0, create_data(1, COUNT as u64)).await.unwrap();
+    let watch_count = count_requests(&mount.link, |request| {
+        matches!(
+            request,
+            Request::Storage(StorageRequest::Mutate(Mutate { operation: Operation::WatchRange { .. }, .. }))
+        )
+    });
+    let write_back = |offset| {
+        let origin = PageOrigin { data: create_data(1, 1), loss_count: None };
+        mount.file.write_back(offset, create_data(2, 1), Vec::from_iter(Some(0..1)), Some(origin))
+    };
+    futures::future::try_join_all((0..COUNT as u64).map(write_back)).await.unwrap();
+    assert_eq!((read_runs(&mount.file).await, watch_count.load(Relaxed)), (vec![(2, COUNT as u64)], COUNT));
+}
