@@ -1,17 +1,11 @@
-"""Helpers for the archive tier and the client library. Importing this module enters private namespaces."""
+"""Helpers for the archive tier. Importing this module enters private namespaces."""
 
-import json
 import os
 import subprocess
 import sys
 import traceback
 
-from local_cluster import (
-    BINARY_PATH,
-    Cluster,
-    call_with_timeout,
-    log_message,
-)
+from local_cluster import Cluster
 
 if not os.environ.get("CASE_NAMESPACE"):
     os.environ["CASE_NAMESPACE"] = "1"
@@ -57,29 +51,3 @@ class ArchiveCluster(Cluster):
             child.kill()
         super().stop_cluster()
         subprocess.run(["timeout", "-s", "KILL", "20", "rm", "-rf", "--one-file-system", self.directory], check=False)
-
-
-DRIVER_PATH = os.environ.get("LIBRARY_DRIVER", f"{os.path.dirname(BINARY_PATH)}/../debug/examples/library_driver")
-
-
-class LibraryClient:
-    """A process that runs library_driver.rs."""
-
-    def __init__(self, cluster, **options):
-        nodes = json.loads(cluster.check_command("cluster", "list", "--json", is_quiet=True).stdout)
-        addresses = ",".join(node["endpoint"] for node in nodes if node["name"].startswith("meta"))
-        self.process = subprocess.Popen(
-            [DRIVER_PATH, f"{cluster.directory}/credential.pem", addresses],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-            **options,
-        )
-        cluster.children.append(self.process)
-
-    def run_call(self, line, timeout=60):
-        print(line, file=self.process.stdin, flush=True)
-        outcome, reply, seconds = call_with_timeout(self.process.stdout.readline, timeout)
-        reply = reply.strip() if outcome == "ok" else outcome
-        log_message(f"library: {line} -> {reply[:300]} in {seconds} s")
-        return reply

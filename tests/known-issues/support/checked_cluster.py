@@ -28,30 +28,11 @@ class TestCluster(local_cluster.Cluster):
             raise RuntimeError(f"{arguments} exited with {result.returncode}: {result.stdout}{result.stderr}")
         return result.stdout
 
-    def get_layout(self, path):
-        return json.loads(self.run_checked("getstripe", "--json", path))
-
     def start_migration(self, path, *flags):
         return json.loads(self.run_checked("migrate", "--detach", "--json", *flags, path))["id"]
 
     def get_migration(self, migration_id):
         return json.loads(self.run_checked("migration", "list", "--json", migration_id))[0]
-
-    def attach_faulty_disk(self, server_id):
-        """Restart the server with faulty_disk.c below its first target. Return the paths whose existence stalls it or fails its reads."""
-        mount_point, program_path = f"{self.directory}/nodes/storage-{server_id}/data/0", f"{self.directory}/faulty_disk"
-        if not os.path.exists(program_path):
-            source_path = f"{os.path.dirname(os.path.abspath(__file__))}/faulty_disk.c"
-            subprocess.run(["gcc", "-O1", "-I/usr/include/fuse3", "-o", program_path, source_path, "-lfuse3"], check=True)
-        self.run_checked("cluster", "stop", f"storage-{server_id}")
-        os.rename(mount_point, f"{mount_point}.disk")
-        os.mkdir(mount_point, 0o700)
-        control_paths = f"{mount_point}.stall", f"{mount_point}.read_error"
-        process = subprocess.Popen([program_path, f"{mount_point}.disk", *control_paths, mount_point], stderr=subprocess.DEVNULL)
-        atexit.register(lambda: (process.kill(), subprocess.run(["umount", "-l", mount_point], check=False)))
-        assert local_cluster.wait_until(lambda: os.path.ismount(mount_point), 10), "the faulty disk is not mounted"
-        self.run_checked("cluster", "start", f"storage-{server_id}")
-        return control_paths
 
     def stop_cluster(self):
         if os.getpid() != MAIN_PROCESS_ID or not os.path.exists(self.directory):

@@ -167,6 +167,11 @@ class Cluster:
     def list_health_codes(self):
         return [check["code"] for check in self.get_status()["health"]["checks"]]
 
+    def find_leader(self):
+        address = next(replica["address"] for replica in self.get_status()["metadata_replicas"] if replica["role"] == "leader")
+        lines = self.run_command("cluster", "list", is_quiet=True).stdout.splitlines()
+        return next(line.split()[0] for line in lines if line.endswith(address))
+
 
 class FaultDisk:
     """ext4 on a loop device over fault_disk.c. It is mounted at `directory`, and takes over that directory's files."""

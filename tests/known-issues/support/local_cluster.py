@@ -21,15 +21,6 @@ def log_message(*values):
     print(f"[{time.monotonic() - START_TIME:6.1f}]", *values, flush=True)
 
 
-def wait_until(predicate, timeout):
-    deadline = time.monotonic() + timeout
-    while time.monotonic() < deadline:
-        if predicate():
-            return True
-        time.sleep(0.5)
-    return False
-
-
 def call_with_timeout(function, timeout):
     """Return ("ok", value), ("error", exception) or ("timeout", None), followed by the elapsed seconds."""
     result = [("timeout", None)]
@@ -54,11 +45,6 @@ def generate_bytes(seed, length):
 def write_file(path, content):
     with open(path, "wb") as file:
         file.write(content)
-
-
-def read_file(path):
-    with open(path, "rb") as file:
-        return file.read()
 
 
 class Cluster:
