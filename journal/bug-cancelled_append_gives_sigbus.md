@@ -13,5 +13,7 @@
 
 **Cost.** A cancellation waits up to 3.5 s for a dead mount, as the call would have.
 
-**Simulator.** With this fix, broken links no longer showed the defect `skip-change-log`: a search of 200 CPU minutes found no seed. Its test
-now crashes nodes instead, which showed the same stale page in 1 of 120 seeds.
+**Simulator.** A writer now recalls even its failed changes, so random faults hardly show the defect `skip-change-log`. A search with
+broken links found no seed in over 10 minutes. Crashes showed it in 1 of 120 seeds at one commit, and in no seed of a long search at a
+later one. `a_change_that_only_its_writer_recalls_leaves_stale_pages` is therefore a scripted test in the client's `page_leases.rs`: it
+requires the stale page with the defect, and the new one without it.

@@ -162,12 +162,6 @@ fn a_primary_that_forgets_subscriptions_leaves_stale_pages() {
 }
 
 #[test]
-fn a_change_that_only_its_writer_recalls_leaves_stale_pages() {
-    // A writer that survives recalls even a change that has failed, so only a dead one needs the log.
-    assert_defect_is_found(Defect::SkipChangeLog, Some(Fault::Crash), is_stale_page);
-}
-
-#[test]
 fn a_cancellation_with_a_fixed_wait_lets_a_write_land_later() {
     assert_defect_is_found(Defect::FixedCancellationWait, Some(Fault::LeaderChange), is_wrong_answer);
 }

@@ -344,6 +344,22 @@ async fn a_change_whose_writer_dies_after_the_commit_is_recalled() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_change_that_only_its_writer_recalls_leaves_stale_pages() {
+    for (defect, expected_value) in [(None, 2), (Some(stripefs_storage::PageLeaseDefect::SkipChangeLog), 1)] {
+        let cluster =
+            Cluster::start_with(Default::default(), |_, options| options.page_lease_defect = defect).await;
+        let (writer, link, mount) = start_writer_and_mount(&cluster).await;
+        link.set_interceptor(|request| if is_lease_request(request) { Fault::Refuse } else { Fault::None });
+        tokio::time::timeout(Duration::from_secs(1), writer.write_at(0, create_data(2, 10)))
+            .await
+            .unwrap_err();
+        link.set_interceptor(|_| Fault::Refuse);
+        tokio::time::sleep(2 * stripefs_protocol::timing::PAGE_LEASE_DURATION).await;
+        assert_eq!(mount.read_page(PageLeaseLevel::Pages).await, [(expected_value, 10)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_that_is_recognized_as_a_duplicate_after_a_truncate_publishes_the_real_size() {
     for is_committed_before_truncate in [true, false] {
         let cluster = Cluster::start().await;
