@@ -107,7 +107,7 @@ impl OpenFile {
         }
         let snapshot = self.query_snapshot().await?;
         let write_times = snapshot.objects.iter().filter_map(|(_, stat)| stat.attributes.modification_time);
-        Ok((snapshot.size, write_times.fold(snapshot.view.modification_time, Ord::max)))
+        Ok((snapshot.size, write_times.max().unwrap_or(snapshot.view.modification_time)))
     }
 
     /// Replaces the lower bounds in `attributes` with exact values.

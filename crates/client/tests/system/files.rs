@@ -224,3 +224,22 @@ async fn a_stat_beside_a_restripe_has_the_change_time_of_the_last_write() {
     assert!(attributes.modification_time > attributes.creation_time);
     assert_eq!(attributes.change_time, attributes.modification_time);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_replaces_a_modification_time_in_the_future() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 3).await;
+    let future_time = stripefs_layout::Timestamp { seconds: 1 << 32, nanoseconds: 0 };
+    let changes =
+        AttributeChanges { modification_time: Some(TimeChange::At(future_time)), ..Default::default() };
+    file.write_at(0, create_data(1, 2 * UNIT)).await.unwrap();
+    assert_eq!(file.set_attributes(ROOT, changes).await.unwrap().modification_time, future_time);
+    file.write_at(0, create_data(2, 1)).await.unwrap();
+    let write_time = file.get_attributes().await.unwrap().modification_time;
+    assert!(write_time < future_time);
+    file.close().await.unwrap();
+    // The file is sealed meanwhile.
+    sleep_seconds(120).await;
+    assert_eq!(client.get_attributes(file.get_id()).await.unwrap().modification_time, write_time);
+}

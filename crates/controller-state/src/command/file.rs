@@ -59,6 +59,11 @@ pub enum FileChange {
     Shards(ShardChange),
     /// Ends a seal without the objects' totals. A clean archive copy proves that the record has them.
     KeepTotals,
+    /// Precedes the end of a seal in `generation`, which only raises the modification time.
+    RecordWriteTime {
+        generation: Generation,
+        time: Timestamp,
+    },
 }
 
 pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Result<(), UpdateError> {
@@ -80,6 +85,11 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
             FileChange::BeginSeal => {
                 update.record.seal_state = SealState::Sealing;
                 update.record.start_barrier(None, false);
+            }
+            FileChange::RecordWriteTime { generation, time } => {
+                if update.record.generation == generation {
+                    update.record.modification_time = time;
+                }
             }
             FileChange::ConfirmGeneration { generation, totals } => {
                 confirm_generation(&mut update, generation, totals);

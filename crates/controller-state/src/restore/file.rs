@@ -114,7 +114,7 @@ fn rebuild_record(
         let is_backing = record.is_released() && record.get_backing_copy() == Some(copy.stored.copy.id);
         // Times order nothing, but the same one to the nanosecond identifies the version that was archived.
         let write_times = objects.iter().filter_map(|object| object.get_newest_history()?.modification_time);
-        let modification_time = write_times.chain([record.modification_time]).max();
+        let modification_time = write_times.max().or(Some(record.modification_time));
         let (replaces_record, is_current) = match copy.order {
             Some(Ordering::Greater) => (true, true),
             _ if is_backing => (false, true),

@@ -105,6 +105,9 @@ impl Reconciler {
                 totals.stored_bytes = stored_bytes.map(|bytes| bytes + status.stored_bytes);
                 coded_bytes += status.coded_bytes;
             }
+            if let Some(time) = totals.modification_time.filter(|time| *time < record.modification_time) {
+                step.changes.push(FileChange::RecordWriteTime { generation, time });
+            }
             // A running fill has not coded all of its backing yet.
             if coded_bytes != record.striping.coded_bytes && record.backing.is_none() {
                 step.changes.push(FileChange::Shards(ShardChange::RecordCodedBytes(coded_bytes)));

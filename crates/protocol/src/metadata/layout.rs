@@ -105,7 +105,7 @@ pub struct LayoutGrant {
     /// The current objects have no groups yet. A request for such a `write_range` allocates them.
     pub group_threshold: Option<GroupThreshold>,
     /// Nobody writes in a sealed generation, so `size` and `modification_time` are exact for as long as
-    /// it is current. Otherwise the file's values are the maximum of these and of its objects' values.
+    /// it is current. Otherwise [`FileTotals`](super::FileTotals) combines them with the objects' values.
     pub is_sealed: bool,
     pub size: u64,
     pub modification_time: Timestamp,

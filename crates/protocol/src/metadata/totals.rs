@@ -21,15 +21,17 @@ impl From<&Attributes> for FileTotals {
 
 impl FileTotals {
     /// Raises the lower bounds of a layout by what all of its objects report.
+    ///
+    /// Setting the modification time clears those of the objects, so any that they have is of a later write.
     pub fn include_objects<'a>(mut self, stats: impl IntoIterator<Item = &'a StatResponse>) -> Self {
-        let mut stored_bytes = 0u64;
+        let (mut stored_bytes, mut write_time) = (0u64, None);
         for stat in stats {
             self.size = self.size.max(stat.attributes.size);
             stored_bytes = stored_bytes.saturating_add(stat.stored_bytes);
-            if let Some(time) = stat.attributes.modification_time {
-                self.modification_time = self.modification_time.max(time);
-                self.change_time = self.change_time.max(time);
-            }
+            write_time = write_time.max(stat.attributes.modification_time);
+        }
+        if let Some(time) = write_time {
+            (self.modification_time, self.change_time) = (time, self.change_time.max(time));
         }
         Self { stored_bytes: stored_bytes.max(self.stored_bytes), ..self }
     }
