@@ -55,8 +55,10 @@ fn count_overlap(ranges: &[Range<u64>], range: &Range<u64>) -> u64 {
     overlaps.take_while(|overlap| !overlap.is_empty()).map(|overlap| overlap.end - overlap.start).sum()
 }
 
-/// The layout's generation changed during a search.
-struct Outdated;
+/// The layout's generation changed during a search, which has no result before `resume_offset`.
+struct Outdated {
+    resume_offset: u64,
+}
 
 impl OpenFile {
     pub(crate) async fn seek(self: &Arc<Self>, offset: u64, target: SeekTarget) -> Result<Option<u64>> {
@@ -69,14 +71,18 @@ impl OpenFile {
         range: Range<u64>,
         target: SeekTarget,
     ) -> Result<Option<u64>> {
+        let mut offset = range.start;
         loop {
             let (view, size) = self.query_layout_and_size().await?;
-            let (offset, size) = (range.start, size.min(range.end));
+            let size = size.min(range.end);
             if self.restore_if_released(&view, offset).await? {
                 continue;
             }
-            if let Ok(found) = self.search_file(&view, offset..size, target).await? {
-                return Ok(found.or((target == SeekTarget::Hole && offset < size).then_some(size)));
+            match self.search_file(&view, offset..size, target).await? {
+                Ok(found) => {
+                    return Ok(found.or((target == SeekTarget::Hole && range.start < size).then_some(size)));
+                }
+                Err(Outdated { resume_offset }) => offset = resume_offset,
             }
         }
     }
@@ -84,19 +90,24 @@ impl OpenFile {
     /// Returns how many bytes of the ascending, disjoint `ranges` lie in holes or past the end of the file.
     pub(super) async fn count_hole_bytes(self: &Arc<Self>, ranges: &[Range<u64>]) -> Result<u64> {
         let Some((first, last)) = ranges.first().zip(ranges.last()) else { return Ok(0) };
+        let (mut offset, mut hole_bytes) = (first.start, count_overlap(ranges, &(first.start..last.end)));
         'attempts: loop {
             let (view, size) = self.query_layout_and_size().await?;
-            if self.restore_if_released(&view, first.start).await? {
+            if self.restore_if_released(&view, offset).await? {
                 continue;
             }
-            let mut hole_bytes = count_overlap(ranges, &(first.start..last.end));
             let mut counts =
-                stream::iter(Vec::from_iter(view.layout.split_range(first.start..last.end.min(size))))
+                stream::iter(Vec::from_iter(view.layout.split_range(offset..last.end.min(size))))
                     .map(|piece| self.count_data_bytes(&view, piece, ranges))
-                    .buffer_unordered(MAX_CONCURRENT_PIECE_COUNT);
+                    .buffered(MAX_CONCURRENT_PIECE_COUNT);
             while let Some(result) = counts.next().await {
-                let Ok(data_bytes) = result? else { continue 'attempts };
-                hole_bytes = hole_bytes.saturating_sub(data_bytes);
+                match result? {
+                    Ok(data_bytes) => hole_bytes = hole_bytes.saturating_sub(data_bytes),
+                    Err(Outdated { resume_offset }) => {
+                        offset = resume_offset;
+                        continue 'attempts;
+                    }
+                }
             }
             return Ok(hole_bytes);
         }
@@ -109,10 +120,10 @@ impl OpenFile {
         Piece { object, mut range }: Piece,
         ranges: &[Range<u64>],
     ) -> Result<Result<u64, Outdated>> {
-        let mut data_bytes = 0;
+        let (resume_offset, mut data_bytes) = (range.start, 0);
         while let Some(object) = object.filter(|_| !range.is_empty()) {
             let Some(page) = self.fetch_map_page(view, object, range.clone()).await? else {
-                return Ok(Err(Outdated));
+                return Ok(Err(Outdated { resume_offset }));
             };
             let mapped_range = range.start..page.end.clamp(range.start, range.end);
             for data_range in &page.data_ranges {
@@ -149,9 +160,15 @@ impl OpenFile {
             let mut searches = stream::iter(0..component.objects.len())
                 .map(|index| self.search_stripe(view, Stripe { component, index }, range.clone(), target))
                 .buffer_unordered(MAX_CONCURRENT_PIECE_COUNT);
+            let mut searched_end = u64::MAX;
             while let Some(result) = searches.next().await {
-                let Ok(found) = result? else { return Ok(Err(Outdated)) };
-                first = first.into_iter().chain(found).min();
+                match result? {
+                    Ok(found) => first = first.into_iter().chain(found).min(),
+                    Err(Outdated { resume_offset }) => searched_end = searched_end.min(resume_offset),
+                }
+            }
+            if searched_end < first.unwrap_or(u64::MAX) {
+                return Ok(Err(Outdated { resume_offset: searched_end }));
             }
             if first.is_some() {
                 return Ok(Ok(first));
@@ -170,7 +187,7 @@ impl OpenFile {
         let object = stripe.component.objects[stripe.index];
         while let Some(start) = stripe.find_owned_offset(range.clone()) {
             let Some(page) = self.fetch_map_page(view, object, start..range.end).await? else {
-                return Ok(Err(Outdated));
+                return Ok(Err(Outdated { resume_offset: start }));
             };
             if let Some(found) = stripe.search_page(&page, start..range.end, target) {
                 return Ok(Ok(Some(found)));

@@ -7,6 +7,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use stripefs_client::*;
 use stripefs_protocol::Frame;
+use stripefs_protocol::metadata::{MetadataRequest, SessionRequest};
+use stripefs_protocol::storage::StorageRequest;
 use stripefs_rpc::{Peer, Responder, Service};
 use tokio::time::Instant;
 
@@ -129,4 +131,35 @@ async fn an_append_across_many_stripe_units_keeps_its_progress_in_a_new_generati
         result = file.append_data(create_data(1, 256 * UNIT)) => assert_eq!(result, Ok(0)),
     }
     assert_eq!(read_runs(&other).await, [(1, 256 * UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seek_keeps_its_progress_in_a_new_generation() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Forever);
+    let mut striping = Striping::new(UNIT, StripeCount::AtMost(1));
+    for end in (1..4).rev() {
+        striping.components.insert(0, striping.components[0].clone());
+        striping.components[0].end = end * UNIT;
+    }
+    let options = OpenOptions { striping: Some(striping), ..OpenOptions::for_creating(0o644) };
+    let file = client.open_path(ROOT, "/file", &options).await.unwrap();
+    file.write_at(0, create_data(1, 4 * UNIT - 9)).await.unwrap();
+    file.set_size(5 * UNIT).await.unwrap();
+    let other = cluster.open_file().await.0;
+    link.set_interceptor(|request| match request {
+        Request::Storage(StorageRequest::MapObject(_)) => Fault::DelayReply(DELAY),
+        Request::Metadata(MetadataRequest::Session(SessionRequest::HoldGeneration(_))) => {
+            Fault::Delay(1000 * DELAY)
+        }
+        _ => Fault::None,
+    });
+    let truncate_file = async || {
+        other.set_size(5 * UNIT).await.unwrap();
+        tokio::time::sleep(2 * DELAY).await;
+    };
+    tokio::select! {
+        _ = measure_slowest_call(truncate_file) => panic!("the seek has not ended"),
+        result = file.seek_hole(1) => assert_eq!(result, Ok(Some(4 * UNIT - 9))),
+    }
 }
