@@ -1,13 +1,15 @@
 //! `stripefs metadata`.
 
-use anyhow::{Context, Result};
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result, bail};
 use clap::Subcommand;
 use stripefs_cli_common::connection::{ClusterSelector, retry_query};
 use stripefs_client::Administration;
 use stripefs_local::NodeKind;
 use stripefs_node::configuration::{MetadataSettings, ProcessSettings, resolve_address};
 use stripefs_node::daemon::{format_metadata_replica, run_metadata_replica};
-use stripefs_protocol::metadata::{ChangeMetadataMembership, ListMetadataAddresses};
+use stripefs_protocol::metadata::{ChangeMetadataMembership, ListMetadataAddresses, MetadataReplicaStatus};
 use stripefs_protocol::timing::{MEMBERSHIP_POLL_INTERVAL, SILENCE_TIMEOUT};
 use stripefs_terminal::output::print_line;
 
@@ -78,6 +80,32 @@ async fn add_replica(selector: &ClusterSelector, address: Option<String>) -> Res
     print_line(format_args!("added the metadata replica at {address}"))
 }
 
+/// A replacement shares its address with the member that it replaces, until it has caught up.
+fn find_replica<'a>(
+    replicas: &'a [MetadataReplicaStatus],
+    name: &str,
+    address: Option<SocketAddr>,
+) -> Result<&'a MetadataReplicaStatus> {
+    let is_match =
+        |replica: &&MetadataReplicaStatus| Some(replica.address) == address || replica.id.to_string() == name;
+    match replicas.iter().filter(is_match).collect::<Vec<_>>()[..] {
+        [] => bail!("metadata replica {name:?} is not a member"),
+        [replica] => Ok(replica),
+        ref matches => {
+            let descriptions: Vec<_> = matches
+                .iter()
+                .map(|replica| {
+                    format!("{} ({})", replica.id, if replica.is_reachable { "up" } else { "down" })
+                })
+                .collect();
+            bail!(
+                "several metadata replicas have the address of {name:?}; give one ID: {}",
+                descriptions.join(", ")
+            )
+        }
+    }
+}
+
 async fn remove_replica(selector: &ClusterSelector, name: &str) -> Result<()> {
     let administration = selector.connect_administration().await?;
     let replicas = administration.get_status().await?.metadata_replicas;
@@ -86,10 +114,7 @@ async fn remove_replica(selector: &ClusterSelector, name: &str) -> Result<()> {
         (Some(cluster), Ok(node)) => Some(resolve_address(&cluster.get_address(node)?)?),
         _ => name.contains(':').then(|| resolve_address(name)).transpose()?,
     };
-    let replica = replicas
-        .iter()
-        .find(|replica| Some(replica.address) == address || replica.id.to_string() == name)
-        .with_context(|| format!("metadata replica {name:?} is not a member"))?;
+    let replica = find_replica(&replicas, name, address)?;
     let change = ChangeMetadataMembership::Remove { id: replica.id };
     retry_query(async || administration.call(change.clone()).await).await?;
     let is_address_in_use =
@@ -124,5 +149,28 @@ impl MetadataCommand {
             Self::Add { address } => run_async(add_replica(selector, address)),
             Self::Remove { replica } => run_async(remove_replica(selector, &replica)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_layout::MetadataNodeId;
+
+    use super::*;
+
+    #[test]
+    fn an_address_of_two_replicas_selects_neither() {
+        let address = SocketAddr::from(([127, 0, 0, 1], 1));
+        let replicas = [(1, true), (2, false)].map(|(id, is_reachable)| MetadataReplicaStatus {
+            id: MetadataNodeId(id),
+            address,
+            is_leader: false,
+            is_voter: !is_reachable,
+            is_reachable,
+            lag: 0,
+        });
+        let error = find_replica(&replicas, "127.0.0.1:1", Some(address)).unwrap_err();
+        assert!(error.to_string().ends_with("1 (up), 2 (down)"), "{error}");
+        assert_eq!(find_replica(&replicas, "2", None).unwrap().id, MetadataNodeId(2));
     }
 }
