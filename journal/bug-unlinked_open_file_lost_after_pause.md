@@ -6,10 +6,18 @@
 
 **Cause.** The expiry of a session dropped its layout locks together with its file locks, although nobody waits for an orphan.
 
-**Fix.** After 5 s of silence, and again at the expiry, the leader commits the list of the session's open files. They are not deleted until the client has reasserted its locks and closed the old session, an administrator evicts the `retained` session, or 24 hourly sweeps have passed.
+**Fix.** An expired session's open files are not deleted until the client has reasserted its locks and closed the old session, an administrator evicts the `retained` session, or 24 hourly sweeps have passed. The sweeps' timer is in the replicated state, so short terms age a retention too.
 
-Layout locks are only in the leader's memory, so a leader that is elected within 5 s of the start of the silence never learns them. It retains every orphan that exists at the expiry, in one list that all such sessions hold. The first version kept only the inherited orphans, for the first session that ended; a second tester (a model) lost files through both, in `open_file_lost_after_pause_and_leader_change` and `eviction_deletes_other_mounts_open_file`. A file that is unlinked after both faults and the expiry is still deleted. Retaining every later orphan would stop all deletions for a day after each power loss that also kills a mount.
+Layout locks are only in the leader's memory, so a leader that is elected during the silence never learns them. Each open therefore commits its file to a table before its reply. Three earlier versions avoided that commit, and a second tester (a model) broke them:
 
-**Test.** `an_open_file_survives_an_unlink_before_or_after_its_session_expires` in `crates/client/tests/system/sessions.rs`; `the_open_files_of_an_expired_session_survive_leader_changes_until_its_eviction` and `orphans_are_retained_until_the_last_session_with_unknown_locks_is_released` in `crates/metadata/tests/service/sessions.rs`. `an_unlinked_file_stays_until_its_last_holder_leaves` had required the deletion at the expiry, and now requires it at the close. The simulator and the harness evict retained sessions before they look for leaked space.
+| Version | Failure |
+|---|---|
+| Commit the list after 5 s of silence; otherwise retain the orphans of the election | `open_file_lost_after_pause_and_leader_change` |
+| Give those orphans to the first session that ends | `eviction_deletes_other_mounts_open_file` |
+| Retain all orphans that exist at the expiry, for all such sessions | [Other clients' files kept their space](bug-idle_dead_mount_retains_other_users_files.md), and a later unlink still deleted the open file. |
 
-**Cost.** A file that a dead client had open keeps its space for a day after its unlink. After a restart of the leader together with a client, so does every file that is unlinked in the next 36 s. Two tables and three commands are new.
+A commit for every open would double the latency of a series of creates, so a session with over 64 opens in a second records ranges of 1,024 file IDs. That errs only toward keeping files.
+
+**Test.** `an_open_file_survives_an_unlink_before_or_after_its_session_expires` in `crates/client/tests/system/sessions.rs`. In `crates/metadata/tests/service/sessions.rs`: `a_session_that_is_silent_from_a_leader_change_retains_exactly_its_open_files`, `a_successor_session_retains_its_files_from_the_close_of_the_expired_one`, `a_burst_of_opens_retains_closed_files_only_until_it_has_ended` and `a_retention_lasts_a_day_although_no_term_lasts_an_hour`. `an_unlinked_file_stays_until_its_last_holder_leaves` had required the deletion at the expiry, and now requires it at the close. The simulator and the harness evict retained sessions before they look for leaked space.
+
+**Cost.** A file that a dead client had open keeps its space for a day after its unlink. An open or create waits for one more metadata commit, unless its session has the file or its range listed. A series of opens in the order of creation pays that for the first 64 and then once in 1,024 IDs; random opens among millions of files pay it each time.

@@ -20,11 +20,18 @@ pub(super) fn build_layout_request(session: SessionId, file: FileId, mode: Acces
     GetLayout { session: Some(session), file, mode, write_range: None, failures: Vec::new() }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum GrantReason {
+    Create,
+    Open,
+    Refresh,
+}
+
 /// Request tasks are never cancelled, so each `begin_` call below reaches its `end_` call.
 impl Leader {
     /// Before it answers, the caller confirms the term or the client's read lease.
     /// The client of a `Create` does not know the file yet, so it would answer a question about its lock with a release.
-    async fn grant_layout(&self, request: GetLayout, is_create: bool) -> Result<LayoutGrant> {
+    async fn grant_layout(&self, request: GetLayout, reason: GrantReason) -> Result<LayoutGrant> {
         let GetLayout { file, mode, .. } = request;
         let Some(session) = request.session else { return Ok(self.controller.get_layout(&request).await?) };
         let pending_grant = self.with_sessions(|table| {
@@ -32,15 +39,16 @@ impl Leader {
             Ok::<_, MetadataError>(table.locks.begin_grant(file, mode)?)
         })?;
         let result = self.controller.get_layout(&request).await;
+        let mut update_number = 0;
         let mut grant = self.with_sessions(|table| {
             let result = result.and_then(|grant| {
                 let is_new_lock = table.get_lock_mode(session, file) < Some(mode);
-                table.grant_lock(
+                update_number = table.grant_lock(
                     session,
                     file,
                     LayoutLock { generation: grant.capability.generation, mode },
                 )?;
-                if is_new_lock && !is_create {
+                if is_new_lock && reason != GrantReason::Create {
                     table.verify_lock(session, file);
                 }
                 Ok(grant)
@@ -59,6 +67,9 @@ impl Leader {
             self.prepare_writer(session, &grant).await;
             grant.quota_revision = self.quotas.get_revision();
         }
+        if reason != GrantReason::Refresh {
+            self.commit_open_files(update_number).await?;
+        }
         Ok(grant)
     }
 
@@ -76,7 +87,7 @@ impl Leader {
         };
         Ok(Opened {
             attributes,
-            grant: self.add_page_lease(session, self.grant_layout(layout_request, false).await?),
+            grant: self.add_page_lease(session, self.grant_layout(layout_request, GrantReason::Open).await?),
         })
     }
 
@@ -92,7 +103,9 @@ impl Leader {
         let result = async {
             let attributes: Attributes = self.commit_change(Change::Create(request)).await?;
             on_commit(attributes.file);
-            let grant = self.grant_layout(build_layout_request(session, attributes.file, mode), true).await?;
+            let grant = self
+                .grant_layout(build_layout_request(session, attributes.file, mode), GrantReason::Create)
+                .await?;
             Ok(Created { attributes, grant: Some(self.add_page_lease(session, grant)) })
         };
         let result = result.await;
@@ -110,7 +123,7 @@ impl Leader {
         } else {
             require_condition(request.write_range.is_none(), FileError::AccessDenied)?;
         }
-        self.grant_layout(request, false).await
+        self.grant_layout(request, GrantReason::Refresh).await
     }
 
     async fn check_write_access(&self, session: SessionId, file: FileId) -> Result<()> {

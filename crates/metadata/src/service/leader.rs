@@ -11,7 +11,7 @@ use stripefs_controller::{Controller, LayoutLocks};
 use stripefs_controller_state::command::copies::check_domain_count;
 use stripefs_controller_state::list_revoked_names;
 use stripefs_controller_state::record::FileOwner;
-use stripefs_flow::{CreditPool, Flow, Window};
+use stripefs_flow::{CreditPool, Flow, Rounds, Window};
 use stripefs_layout::{BootTime, Coding, DEFAULT_COPY_COUNT, FileId, Generation, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{Create, MetadataError, NewFile, SetStriping};
@@ -28,7 +28,7 @@ use super::removed_files::RemovedFiles;
 use super::shared_sizes::SharedSizes;
 use crate::failure::{Failure, Result};
 use crate::session::{LockWaiters, ReportTable, SessionTable};
-use crate::state::tables::{INODES, RETAINED_FILES, RETENTIONS, SESSIONS};
+use crate::state::tables::{INODES, OPEN_FILES, RETAINED_FILES, SESSIONS};
 use crate::state::{Change, Command, Reply, check_schema};
 
 const LAZY_CONFIRMATION_MILLISECONDS: u64 = 25;
@@ -49,6 +49,7 @@ pub(super) struct Leader {
     pub barrier_pauses: Arc<BarrierPauses>,
     pub leases: Arc<Leases>,
     pub deadlines: Deadlines,
+    pub open_file_commits: Rounds<(), MetadataError>,
     pub quotas: Quotas,
     pub snapshots: Snapshots,
     pub removed_files: Mutex<RemovedFiles>,
@@ -137,14 +138,10 @@ impl Leader {
         let retentions =
             runtime.run_blocking(move || RETAINED_FILES.scan_rows(&*view, &(), None, usize::MAX)).await?;
         let view = store.get_view();
-        let records =
-            runtime.run_blocking(move || RETENTIONS.scan_rows(&*view, &(), None, usize::MAX)).await?;
+        let open_files =
+            runtime.run_blocking(move || OPEN_FILES.scan_rows(&*view, &(), None, usize::MAX)).await?;
         let mut table = SessionTable::new(term, rows, runtime.get_boot_time());
-        records
-            .iter()
-            .filter(|(_, record)| record.is_shared)
-            .for_each(|(session, _)| table.add_sharing_session(*session));
-        retentions.into_iter().for_each(|(session, files)| table.set_retained_files(session, Some(files)));
+        table.load_retentions(retentions, open_files);
         let leases = Arc::new(Leases::new(term, options, runtime.get_boot_time()));
         let barrier_pauses = Arc::<BarrierPauses>::default();
         let sessions = Arc::new(SharedSessions {
@@ -182,6 +179,7 @@ impl Leader {
             reports: Mutex::default(),
             leases,
             deadlines: Deadlines::default(),
+            open_file_commits: Rounds::default(),
             snapshots: Snapshots::default(),
             removed_files: Mutex::default(),
             initial_revoked_names,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::{join5, try_join_all};
+use futures::future::{join, join5, try_join_all};
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::MetadataError;
 
@@ -13,7 +13,9 @@ use crate::state::Change;
 use crate::state::tables::ORPHANS;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
-pub(super) const SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
+const TRIM_INTERVAL: Duration = Duration::from_secs(1);
+/// A leader change delays the next sweep by at most this.
+const SWEEP_TIMER_STEP: Duration = Duration::from_secs(60);
 const ORPHAN_PAGE_SIZE: usize = 4096;
 const DELETION_BATCH_SIZE: usize = 256;
 
@@ -21,7 +23,7 @@ impl Leader {
     /// Runs until it is dropped.
     pub async fn run_maintenance(&self, backup_schedule: Option<&BackupSchedule>) {
         join5(
-            self.expire_sessions(),
+            join(self.expire_sessions(), self.trim_open_files()),
             self.maintain_quotas(),
             self.delete_orphans(),
             self.sweep_clients(),
@@ -61,12 +63,19 @@ impl Leader {
                 self.commit_change::<()>(Change::RecordSilences(silences.clone())).await?;
                 self.with_sessions(|table| table.end_silence_record(&silences));
             }
-            self.update_retentions(&sessions).await?;
-            try_join_all(sessions.into_iter().map(|session| self.end_session(session))).await
+            try_join_all(sessions.into_iter().map(|session| self.end_expired_session(session))).await
         };
         loop {
             self.runtime.sleep(TICK_INTERVAL).await;
             self.retry_until_success("session expiry", run_tick).await;
+        }
+    }
+
+    async fn trim_open_files(&self) {
+        loop {
+            self.runtime.sleep(TRIM_INTERVAL).await;
+            self.with_sessions(|table| table.trim_open_files());
+            self.retry_until_success("open file update", || self.commit_all_open_files()).await;
         }
     }
 
@@ -113,7 +122,12 @@ impl Leader {
         let mut after = None;
         loop {
             if after.is_none() {
-                self.runtime.sleep(SWEEP_INTERVAL).await;
+                self.runtime.sleep(SWEEP_TIMER_STEP).await;
+                let advance_timer =
+                    || self.commit_change::<bool>(Change::AdvanceSweepTimer(SWEEP_TIMER_STEP));
+                if !self.retry_until_success("sweep timer", advance_timer).await {
+                    continue;
+                }
                 self.retry_until_success("retention sweep", || self.sweep_retentions()).await;
             }
             after = self

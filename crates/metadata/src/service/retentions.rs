@@ -6,20 +6,38 @@ use stripefs_protocol::metadata::{ClientStatus, SessionState};
 use stripefs_protocol::timing::SESSION_TIMEOUT;
 
 use super::Leader;
-use super::maintenance::SWEEP_INTERVAL;
 use crate::failure::Result;
 use crate::state::Change;
+use crate::state::retentions::SWEEP_INTERVAL;
 use crate::state::tables::RETENTIONS;
 
 impl Leader {
-    /// Must precede the end of the `ending` sessions.
-    pub async fn update_retentions(&self, ending: &[SessionId]) -> Result<()> {
-        let requests = self.with_sessions(|table| table.begin_retentions(ending));
-        try_join_all(
-            requests.into_iter().map(|request| self.commit_change::<()>(Change::RetainFiles(request))),
-        )
-        .await?;
-        self.release_retentions(self.with_sessions(|table| table.list_needless_retentions())).await
+    /// Commits the updates of `OPEN_FILES` up to the one with `update_number`.
+    pub async fn commit_open_files(&self, update_number: u64) -> Result<()> {
+        while !self.with_sessions(|table| table.open_file_updates.is_committed(update_number)) {
+            let commit_batch = async {
+                let updates = self.with_sessions(|table| table.open_file_updates.get_batch());
+                if let update_count @ 1.. = updates.len() {
+                    self.propose_change::<()>(Change::UpdateOpenFiles(updates)).await?;
+                    self.with_sessions(|table| table.open_file_updates.remove_batch(update_count));
+                }
+                Ok(())
+            };
+            // Boxed to keep the future of every request small.
+            Box::pin(self.open_file_commits.run(commit_batch)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn commit_all_open_files(&self) -> Result<()> {
+        self.commit_open_files(self.with_sessions(|table| table.open_file_updates.get_last_number())).await
+    }
+
+    pub async fn end_expired_session(&self, session: SessionId) -> Result<()> {
+        if let Some(request) = self.with_sessions(|table| table.begin_retention(session)) {
+            self.commit_change::<()>(Change::RetainFiles(request)).await?;
+        }
+        self.end_session(session).await
     }
 
     pub async fn sweep_retentions(&self) -> Result<()> {
@@ -48,14 +66,13 @@ impl Leader {
         let mut rows =
             self.read_applied_state(|view| Ok(RETENTIONS.scan_rows(view, &(), None, usize::MAX)?)).await?;
         self.with_sessions(|table| rows.retain(|(session, _)| table.describe_session(*session).is_none()));
-        let shared_count = self.with_sessions(|table| table.count_shared_files()) as u64;
         let clients = rows.into_iter().map(|(session, retention)| ClientStatus {
             session,
             credential_name: retention.credential_name,
             description: retention.description,
             state: SessionState::Retained,
             silence: SESSION_TIMEOUT + retention.sweep_count * SWEEP_INTERVAL,
-            layout_lock_count: if retention.is_shared { shared_count } else { retention.file_count },
+            layout_lock_count: self.with_sessions(|table| table.count_retained_files(session)) as u64,
             locked_file_count: 0,
         });
         Ok(clients.collect())

@@ -126,6 +126,10 @@ impl Leader {
         credential_name: &str,
         CloseSession { session }: CloseSession,
     ) -> Result<()> {
+        if self.with_sessions(|table| table.check_session(session)).is_err() {
+            // The client's next session has asserted the files that it still needs.
+            self.commit_all_open_files().await?;
+        }
         match self.with_sessions(|table| table.mark_closed(session).then(|| table.check_session(session))) {
             Some(Ok(())) => self.end_session(session).await,
             // An expired session keeps its locks until its last write has timed out.

@@ -7,6 +7,8 @@ use stripefs_layout::{BootTime, FileId, Generation, SessionId, Timestamp};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{FileError, LayoutLock, LayoutLockSummary};
 
+use crate::state::open_files::OpenFileKey;
+
 /// Each extending write waits for every holder of the size, so further writers should hold no lease.
 const MAX_LEASED_WRITER_COUNT: usize = 8;
 /// Up to this many readers share the primary's page cache, and need no other server.
@@ -44,8 +46,8 @@ pub(crate) struct LayoutLockIndex {
     /// Each with the last request that could be its creator.
     orphan_candidates: Vec<(FileId, GrantId)>,
     locked_orphans: FxHashSet<FileId>,
-    /// The number of silent or ended sessions for which each file is retained.
-    retention_counts: FxHashMap<FileId, usize>,
+    /// The number of expired sessions for which the files of each key are retained.
+    retention_counts: FxHashMap<OpenFileKey, usize>,
     /// Orphans whose deletion is proposed. They take no new locks.
     deleted_orphans: FxHashSet<FileId>,
     files_without_writer: Vec<FileId>,
@@ -117,7 +119,11 @@ impl LayoutLockIndex {
     }
 
     pub fn is_locked(&self, file: FileId) -> bool {
-        self.files.contains_key(&file) || self.retention_counts.contains_key(&file)
+        self.files.contains_key(&file) || self.is_retained(file)
+    }
+
+    pub fn is_retained(&self, file: FileId) -> bool {
+        OpenFileKey::list_covering_keys(file).iter().any(|key| self.retention_counts.contains_key(key))
     }
 
     pub fn has_writer(&self, file: FileId) -> bool {
@@ -197,20 +203,20 @@ impl LayoutLockIndex {
         self.pending_creates.remove(&grant);
     }
 
-    pub(super) fn retain_file(&mut self, file: FileId) {
-        *self.retention_counts.entry(file).or_default() += 1;
+    pub(super) fn retain_files(&mut self, key: OpenFileKey) {
+        *self.retention_counts.entry(key).or_default() += 1;
     }
 
-    pub(super) fn release_file(&mut self, file: FileId) {
-        if let Some(count @ 2..) = self.retention_counts.remove(&file) {
-            self.retention_counts.insert(file, count - 1);
-        } else if self.locked_orphans.remove(&file) {
-            self.add_orphan(file);
+    pub(super) fn release_files(&mut self, key: OpenFileKey) {
+        if let Some(count @ 2..) = self.retention_counts.remove(&key) {
+            self.retention_counts.insert(key, count - 1);
+            return;
         }
-    }
-
-    pub(super) fn list_orphans(&self) -> impl Iterator<Item = FileId> {
-        self.orphan_candidates.iter().map(|(file, _)| file).chain(&self.locked_orphans).copied()
+        for file in key.list_files() {
+            if self.locked_orphans.remove(&file) {
+                self.add_orphan(file);
+            }
+        }
     }
 
     pub fn add_orphan(&mut self, file: FileId) {
@@ -228,7 +234,7 @@ impl LayoutLockIndex {
                 break;
             }
             examined_count += 1;
-            if self.files.contains_key(&file) || self.retention_counts.contains_key(&file) {
+            if self.is_locked(file) {
                 self.locked_orphans.insert(file);
             } else if self.deleted_orphans.insert(file) {
                 files.push(file);
@@ -251,10 +257,10 @@ mod tests {
     #[test]
     fn a_file_counts_as_locked_until_its_last_retention_ends() {
         let (mut index, file) = (LayoutLockIndex::default(), FileId(7));
-        (0..2).for_each(|_| index.retain_file(file));
+        (0..2).for_each(|_| index.retain_files(OpenFileKey::File(file)));
         for _ in 0..2 {
             assert!(index.is_locked(file));
-            index.release_file(file);
+            index.release_files(OpenFileKey::File(file));
         }
         assert!(!index.is_locked(file));
     }

@@ -2,6 +2,7 @@
 
 pub(crate) mod file_locks;
 pub(crate) mod lock_index;
+pub(crate) mod open_files;
 mod replies;
 pub(crate) mod retentions;
 pub(crate) mod sessions;
@@ -100,6 +101,9 @@ pub(crate) enum Change {
     CountOrphans {
         after: FileId,
     },
+    UpdateOpenFiles(Vec<open_files::OpenFileUpdate>),
+    /// Adds to the time since the last sweep, and returns whether the next one is due.
+    AdvanceSweepTimer(Duration),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,6 +164,8 @@ impl Change {
             | Self::RetainFiles(_)
             | Self::ReleaseFiles(_)
             | Self::SweepRetentions
+            | Self::UpdateOpenFiles(_)
+            | Self::AdvanceSweepTimer(_)
             | Self::RecordServerCredential(..)
             | Self::SweepClients { .. } => None,
         }
@@ -286,8 +292,13 @@ fn apply_change(
         ),
         Change::RetainFiles(request) => encode_response(retentions::retain_files(transaction, request)),
         Change::ReleaseFiles(session) => {
-            retentions::release_files(transaction, session);
-            Ok(Bytes::new())
+            retentions::release_files(transaction, session).map(|()| Bytes::new())
+        }
+        Change::UpdateOpenFiles(updates) => {
+            encode_response(open_files::update_open_files(transaction, &updates))
+        }
+        Change::AdvanceSweepTimer(step) => {
+            encode_response(retentions::advance_sweep_timer(transaction, step))
         }
         Change::EndLockWait(_) => Ok(encode_value(&LockOutcome::Refused(FileError::WouldBlock)).into()),
         Change::RecordServerCredential(server, name) => {

@@ -1,25 +1,27 @@
-//! The open files of silent and expired sessions, which are not deleted while their client may return.
+//! The open files of expired sessions, which are not deleted while their client may return.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::Transaction;
 use stripefs_layout::{FileId, SessionId};
 use stripefs_protocol::metadata::ClientDescription;
 
-use super::tables::{RETAINED_FILES, RETENTIONS, SESSIONS};
+use super::open_files::delete_open_files;
+use super::tables::{RETAINED_FILES, RETENTIONS, SESSIONS, SWEEP_TIMER};
 use crate::failure::Result;
 
-/// A retention outlasts its session by this many hourly sweeps.
+pub(crate) const SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
+/// A retention outlasts its session by this many sweeps.
 pub(crate) const RETENTION_SWEEP_COUNT: u32 = 24;
-/// The key of the files that are retained for all sessions whose locks were unknown. No session has this ID.
-pub(crate) const SHARED_RETENTION: SessionId = SessionId(0);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RetentionRecord {
     pub credential_name: String,
     pub description: ClientDescription,
     pub file_count: u64,
-    /// See [`RetainFiles::is_shared`].
-    pub is_shared: bool,
+    /// See [`RetainFiles::has_unknown_locks`].
+    pub has_unknown_locks: bool,
     pub sweep_count: u32,
 }
 
@@ -27,37 +29,43 @@ pub(crate) struct RetentionRecord {
 pub(crate) struct RetainFiles {
     pub session: SessionId,
     pub files: Vec<FileId>,
-    /// The session's locks are unknown, so `files` are added to [`SHARED_RETENTION`], which it then holds with the others.
-    pub is_shared: bool,
+    /// The session's locks are unknown, so its rows in `OPEN_FILES` outlast it and are retained as well.
+    pub has_unknown_locks: bool,
 }
 
 /// Does nothing if the session has ended.
 pub(crate) fn retain_files(
     transaction: &mut dyn Transaction,
-    RetainFiles { session, files, is_shared }: RetainFiles,
+    RetainFiles { session, files, has_unknown_locks }: RetainFiles,
 ) -> Result<()> {
     if let Some(record) = SESSIONS.get_row(transaction, &session)? {
         let retention = RetentionRecord {
             credential_name: record.credential_name,
             description: record.description,
             file_count: files.len() as u64,
-            is_shared,
+            has_unknown_locks,
             sweep_count: 0,
         };
         RETENTIONS.put_row(transaction, &session, &retention);
-        if !is_shared {
-            RETAINED_FILES.put_row(transaction, &session, &files);
-        } else if !files.is_empty() {
-            let earlier_files = RETAINED_FILES.get_row(transaction, &SHARED_RETENTION)?.unwrap_or_default();
-            RETAINED_FILES.put_row(transaction, &SHARED_RETENTION, &[earlier_files, files].concat());
-        }
+        RETAINED_FILES.put_row(transaction, &session, &files);
     }
     Ok(())
 }
 
-pub(crate) fn release_files(transaction: &mut dyn Transaction, session: SessionId) {
+pub(crate) fn release_files(transaction: &mut dyn Transaction, session: SessionId) -> Result<()> {
     RETENTIONS.delete_row(transaction, &session);
     RETAINED_FILES.delete_row(transaction, &session);
+    if SESSIONS.get_row(transaction, &session)?.is_none() {
+        delete_open_files(transaction, session)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn advance_sweep_timer(transaction: &mut dyn Transaction, step: Duration) -> Result<bool> {
+    let elapsed = SWEEP_TIMER.get_row(transaction, &())?.unwrap_or_default().saturating_add(step);
+    let is_due = elapsed >= SWEEP_INTERVAL;
+    SWEEP_TIMER.put_row(transaction, &(), &if is_due { Duration::ZERO } else { elapsed });
+    Ok(is_due)
 }
 
 /// Ages the retentions of ended sessions, and returns those that are to be released.

@@ -10,6 +10,7 @@ use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::FileLock;
 
 use super::lock_index::{ClassKey, OwnerKey};
+use super::open_files::OpenFileKey;
 use super::replies::{ClientRecord, Reply};
 use super::retentions::RetentionRecord;
 use super::sessions::SessionRecord;
@@ -41,6 +42,9 @@ pub(crate) const CAPABILITY_KEY: Table<(), CapabilityKey> = Table::new(13);
 pub(crate) const RETENTIONS: Table<SessionId, RetentionRecord> = Table::new(16);
 /// Apart from `RETENTIONS`, whose rows each sweep rewrites.
 pub(crate) const RETAINED_FILES: Table<SessionId, Vec<FileId>> = Table::new(17);
+pub(crate) const OPEN_FILES: Table<(SessionId, OpenFileKey), ()> = Table::new(18);
+/// The time for which leaders have served since the last sweep.
+pub(crate) const SWEEP_TIMER: Table<(), std::time::Duration> = Table::new(19);
 /// The number of subjects that have a limit. Usage is recorded once this row exists.
 pub(crate) const QUOTA_COUNT: Table<(), u64> = Table::new(20);
 /// Keyed by the kind and ID of the subject.

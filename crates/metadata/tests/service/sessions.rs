@@ -425,3 +425,92 @@ async fn orphans_are_retained_until_the_last_session_with_unknown_locks_is_relea
     fixture.call(CloseSession { session: paused }).await.unwrap();
     assert!(is_deleted_soon(&fixture, file).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_session_that_is_silent_from_a_leader_change_retains_exactly_its_open_files() {
+    let fixture = Fixture::start();
+    let session = fixture.open_session(1).await;
+    let create = fixture.build_create(ROOT, "created", NewFile::Regular { striping: None });
+    let create = Create { open: Some((session, AccessMode::ReadWrite)), ..create };
+    let created = fixture.call(create).await.unwrap().attributes.file;
+    let unused = fixture.create_file(ROOT, "unused").await;
+    let opened = fixture.create_file(ROOT, "opened").await;
+    open_file(&fixture, session, opened, 4).await;
+    fixture.change_leader();
+    fixture.unlink_file(ROOT, "unused").await;
+    sleep(2 * SESSION_TIMEOUT).await;
+    fixture.unlink_file(ROOT, "created").await;
+    let mut deletions =
+        vec![is_deleted_soon(&fixture, unused).await, is_deleted_soon(&fixture, created).await];
+    fixture.change_leader();
+    fixture.unlink_file(ROOT, "opened").await;
+    deletions.push(is_deleted_soon(&fixture, opened).await);
+    assert_eq!(deletions, [true, false, false]);
+    fixture.call(CloseSession { session }).await.unwrap();
+    assert!(is_deleted_soon(&fixture, created).await && is_deleted_soon(&fixture, opened).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_session_retains_its_files_from_the_close_of_the_expired_one() {
+    let fixture = Fixture::start();
+    let (file, expired) = (fixture.create_file(ROOT, "file").await, fixture.open_session(1).await);
+    let lock = open_file(&fixture, expired, file, 4).await;
+    fixture.unlink_file(ROOT, "file").await;
+    sleep(2 * SESSION_TIMEOUT).await;
+    fixture.reassert_locks(fixture.open_session(1).await, &[lock]).await.unwrap();
+    fixture.call(CloseSession { session: expired }).await.unwrap();
+    fixture.change_leader();
+    sleep(2 * SESSION_TIMEOUT).await;
+    assert!(!is_deleted_soon(&fixture, file).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_opens_retains_closed_files_only_until_it_has_ended() {
+    for has_ended in [false, true] {
+        let fixture = Fixture::start();
+        let session = fixture.open_session(1).await;
+        let mut locks = Vec::new();
+        for index in 0..200 {
+            let file = fixture.create_file(ROOT, &index.to_string()).await;
+            locks.push(open_file(&fixture, session, file, 4).await);
+        }
+        let releases: Vec<_> =
+            locks[..199].iter().map(|&update| LayoutLockUpdate { lock: None, ..update }).collect();
+        let mut renewal = fixture.reassert_locks(session, &locks).await.unwrap();
+        let end_time = Instant::now() + 5 * SECOND;
+        while has_ended && Instant::now() < end_time {
+            renewal = renew_session(&fixture, session, &renewal, &releases).await;
+        }
+        fixture.change_leader();
+        sleep(2 * SESSION_TIMEOUT).await;
+        for index in [0, 198, 199] {
+            fixture.unlink_file(ROOT, &index.to_string()).await;
+            let is_deleted = is_deleted_soon(&fixture, locks[index].file).await;
+            assert_eq!(is_deleted, has_ended && index < 199, "index={index} has_ended={has_ended}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retention_lasts_a_day_although_no_term_lasts_an_hour() {
+    let fixture = Fixture::start();
+    let (_, file) = open_unlinked_file(&fixture).await;
+    for (term_count, is_deleted) in [(47, false), (6, true)] {
+        for _ in 0..term_count {
+            sleep(1810 * SECOND).await;
+            fixture.change_leader();
+        }
+        assert_eq!(is_deleted_soon(&fixture, file).await, is_deleted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_session_ends_although_every_term_is_shorter_than_its_grace_period() {
+    let fixture = Fixture::start();
+    fixture.open_session(1).await;
+    for _ in 0..15 {
+        sleep(4 * SECOND).await;
+        fixture.change_leader();
+    }
+    assert_eq!(fixture.call(GetStatus).await.unwrap().session_count, 0);
+}

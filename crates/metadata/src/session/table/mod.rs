@@ -1,5 +1,6 @@
 //! The sessions that a leader knows, and their expiry.
 
+mod open_files;
 mod page_leases;
 mod renewal;
 mod retentions;
@@ -16,10 +17,12 @@ use stripefs_protocol::timing::{
 };
 use tokio::sync::Notify;
 
+use self::open_files::{OpenFileRows, UpdateQueue};
 use self::page_leases::PageLeaseIndex;
 pub(crate) use self::renewal::WriteAccess;
 use super::layout_locks::{Holder, LayoutLockIndex};
 use crate::state::SessionRecord;
+use crate::state::open_files::OpenFileKey;
 
 /// The most time that counts toward expiry between two confirmations of leadership. The rest of a longer
 /// gap is a pause of the leader or a lost quorum, during which no client could renew.
@@ -27,8 +30,9 @@ const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(1);
 /// A grant of the previous leader can reach a client just after it has reasserted its locks. The client
 /// reports that lock within this time.
 const MIN_RECOVERY_TIME: Duration = Duration::from_secs(3);
-/// Silence is committed in steps of this size, so that leader changes cannot keep a dead session alive.
-const SILENCE_RECORD_STEP: Duration = Duration::from_secs(3);
+/// A silence of this length is committed, so that leader changes cannot keep a dead session alive.
+const MIN_RECORDED_SILENCE: Duration = Duration::from_secs(3);
+const SILENCE_RECORD_STEP: Duration = Duration::from_secs(1);
 /// The least time that a session which has not expired gets to find a new leader.
 const INHERITANCE_GRACE_PERIOD: Duration = Duration::from_secs(5);
 /// A session that has missed renewals for this long is listed as silent.
@@ -46,6 +50,8 @@ struct Session {
     credential_name: String,
     contact_time: BootTime,
     silence: Duration,
+    /// The session is live below this silence, even if that exceeds the timeout.
+    grace_silence: Duration,
     /// At least the silence in the replicated state. No lease is granted unless it is zero.
     recorded_silence: Duration,
     /// Opened under an earlier leader, and its locks are not reasserted yet.
@@ -66,6 +72,7 @@ struct Session {
     acknowledged_number: u64,
     /// Each locked file, with the value of `answered_number` at its last grant.
     locked_files: FxHashMap<FileId, Option<u64>>,
+    open_files: OpenFileRows,
     /// Repeated in every renewal until the lock has caught up.
     revocations: BTreeMap<FileId, Generation>,
     /// Repeated in every renewal from the given number on, until an update for the file is accepted.
@@ -83,13 +90,13 @@ impl Session {
     /// Returns a session that an earlier leader has opened.
     fn from_record(record: SessionRecord, now: BootTime) -> Self {
         let SessionRecord { client, credential_name, is_evicted, silence, description, .. } = record;
-        let limit =
-            if silence < SESSION_TIMEOUT { SESSION_TIMEOUT - INHERITANCE_GRACE_PERIOD } else { silence };
+        let grace_period = if silence < SESSION_TIMEOUT { INHERITANCE_GRACE_PERIOD } else { Duration::ZERO };
         Self {
             client,
             credential_name,
             contact_time: now,
-            silence: silence.min(limit),
+            silence,
+            grace_silence: silence + grace_period,
             recorded_silence: silence,
             has_unknown_locks: true,
             is_of_earlier_term: silence < LEASE_DURATION,
@@ -103,7 +110,11 @@ impl Session {
     }
 
     fn is_live(&self) -> bool {
-        self.silence < SESSION_TIMEOUT && !self.is_evicted
+        self.silence < SESSION_TIMEOUT.max(self.grace_silence) && !self.is_evicted
+    }
+
+    fn record_contact(&mut self, now: BootTime) {
+        (self.contact_time, self.silence, self.grace_silence) = (now, Duration::ZERO, Duration::ZERO);
     }
 
     fn notify_client(&mut self) {
@@ -118,9 +129,8 @@ pub(crate) struct SessionTable {
     sessions: BTreeMap<SessionId, Session>,
     pub locks: LayoutLockIndex,
     page_leases: PageLeaseIndex,
-    retentions: BTreeMap<SessionId, Vec<FileId>>,
-    /// The sessions that hold the shared retention.
-    sharing_sessions: BTreeSet<SessionId>,
+    pub open_file_updates: UpdateQueue,
+    retentions: BTreeMap<SessionId, Vec<OpenFileKey>>,
     unknown_session_count: usize,
     /// Those of them that were not silent at the last confirmation.
     awaited_session_count: usize,
@@ -202,7 +212,7 @@ impl SessionTable {
     pub fn find_unused_session(&mut self, client: ClientId, now: BootTime) -> Option<SessionId> {
         let (&id, session) = self.sessions.iter_mut().rev().find(|(_, session)| session.client == client)?;
         (!session.has_renewed && session.is_live() && session.recorded_silence.is_zero()).then(|| {
-            (session.contact_time, session.silence) = (now, Duration::ZERO);
+            session.record_contact(now);
             id
         })
     }
@@ -261,11 +271,11 @@ impl SessionTable {
     /// Returns the silences to commit: those that have grown by a step, and zero for those that have ended.
     pub fn begin_silence_record(&mut self) -> Vec<(SessionId, Duration)> {
         let silences = self.sessions.iter_mut().filter_map(|(&id, session)| {
-            if session.silence >= session.recorded_silence + SILENCE_RECORD_STEP {
+            if session.silence >= MIN_RECORDED_SILENCE.max(session.recorded_silence + SILENCE_RECORD_STEP) {
                 session.recorded_silence = session.silence;
                 return Some((id, session.silence));
             }
-            let has_ended = !session.recorded_silence.is_zero() && session.silence < SILENCE_RECORD_STEP;
+            let has_ended = !session.recorded_silence.is_zero() && session.silence < MIN_RECORDED_SILENCE;
             has_ended.then_some((id, Duration::ZERO))
         });
         silences.collect()
@@ -281,7 +291,7 @@ impl SessionTable {
     /// Ends the session's silence. Returns whether a later leader would know that too, as a lease requires.
     pub fn end_silence(&mut self, id: SessionId, now: BootTime) -> Result<bool, MetadataError> {
         let session = get_live_session(&mut self.sessions, id)?;
-        (session.contact_time, session.silence) = (now, Duration::ZERO);
+        session.record_contact(now);
         Ok(session.recorded_silence.is_zero())
     }
 

@@ -50,7 +50,7 @@ impl SessionTable {
         now: BootTime,
     ) -> Result<Option<Vec<FileId>>, MetadataError> {
         let session = get_live_session(&mut self.sessions, request.session)?;
-        (session.contact_time, session.silence) = (now, Duration::ZERO);
+        session.record_contact(now);
         // A client's truncate does not wait for its own page lease.
         session.client = request.successor.unwrap_or(session.client);
         if request
@@ -107,6 +107,7 @@ impl SessionTable {
                 new_files.push(file);
             } else if lock.is_none() {
                 session.locked_files.remove(&file);
+                session.open_files.record_close(file);
             }
             self.locks.set_lock(file, holder, lock);
             session.unsettled_files.remove(&file);
@@ -119,6 +120,9 @@ impl SessionTable {
                 session.notify_client();
             }
             self.update_page_lease(request.session, file, page_lease, false);
+        }
+        for &file in &new_files {
+            self.record_open_file(request.session, file)?;
         }
         let session = get_live_session(&mut self.sessions, request.session)?;
         session.has_renewed = true;
@@ -172,13 +176,14 @@ impl SessionTable {
             .all(|id| self.sessions.get_mut(id).is_some_and(|session| session.request_update(file).is_ok()))
     }
 
-    /// Records a grant that is about to be sent. It never weakens a lock, because it may be lost.
+    /// Records a grant that is about to be sent. It never weakens a lock, because it may be lost. Returns the result of
+    /// [`Self::record_open_file`].
     pub fn grant_lock(
         &mut self,
         id: SessionId,
         file: FileId,
         granted: LayoutLock,
-    ) -> Result<(), MetadataError> {
+    ) -> Result<u64, MetadataError> {
         self.revoke_locks(file, granted.generation);
         let session = get_live_session(&mut self.sessions, id)?;
         let held = self.locks.get_lock(file, Holder::Session(id));
@@ -199,7 +204,7 @@ impl SessionTable {
             session.revocations.insert(file, generation);
             session.notify_client();
         }
-        Ok(())
+        self.record_open_file(id, file)
     }
 
     /// Asks the client later whether it needs its lock on `file`, unless it sends an update by itself. The network may

@@ -1,35 +1,40 @@
 //! Decides which files are retained for a session whose client may return after its expiry.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use stripefs_layout::{FileId, SessionId};
 
-use super::{SILENT_STATE_THRESHOLD, SessionTable};
-use crate::limits::MAX_LAYOUT_LOCK_COUNT;
-use crate::state::retentions::{RetainFiles, SHARED_RETENTION};
-
-/// Keeps a command within its size limit.
-const MAX_SHARED_FILE_COUNT: usize = 2 * MAX_LAYOUT_LOCK_COUNT;
+use super::SessionTable;
+use crate::state::open_files::OpenFileKey;
+use crate::state::retentions::RetainFiles;
 
 impl SessionTable {
-    pub fn add_sharing_session(&mut self, id: SessionId) {
-        self.sharing_sessions.insert(id);
-    }
-
-    pub fn count_shared_files(&self) -> usize {
-        self.retentions.get(&SHARED_RETENTION).map_or(0, Vec::len)
+    /// Takes the rows of `RETAINED_FILES` and `OPEN_FILES`.
+    pub fn load_retentions(
+        &mut self,
+        retained_files: Vec<(SessionId, Vec<FileId>)>,
+        open_files: Vec<((SessionId, OpenFileKey), ())>,
+    ) {
+        let mut retentions: BTreeMap<_, Vec<_>> = (retained_files.into_iter())
+            .map(|(id, files)| (id, files.into_iter().map(OpenFileKey::File).collect()))
+            .collect();
+        for ((id, key), ()) in open_files {
+            if !self.load_open_file_row(id, key) {
+                retentions.entry(id).or_default().push(key);
+            }
+        }
+        retentions.into_iter().for_each(|(id, keys)| self.set_retained_files(id, Some(keys)));
     }
 
     /// Replaces the files that are retained for the session `id`.
-    pub fn set_retained_files(&mut self, id: SessionId, files: Option<Vec<FileId>>) {
-        files.iter().flatten().for_each(|&file| self.locks.retain_file(file));
-        self.retentions.remove(&id).into_iter().flatten().for_each(|file| self.locks.release_file(file));
-        self.retentions.extend(files.map(|files| (id, files)));
-        self.sharing_sessions.remove(&id);
+    pub fn set_retained_files(&mut self, id: SessionId, keys: Option<Vec<OpenFileKey>>) {
+        keys.iter().flatten().for_each(|&key| self.locks.retain_files(key));
+        self.retentions.remove(&id).into_iter().flatten().for_each(|key| self.locks.release_files(key));
+        self.retentions.extend(keys.map(|keys| (id, keys)));
     }
 
     pub fn has_retention(&self, id: SessionId) -> bool {
-        self.retentions.contains_key(&id) || self.sharing_sessions.contains(&id)
+        self.retentions.contains_key(&id)
     }
 
     /// Records that the client needs no file of the session `id`. Returns false if the session has ended.
@@ -37,62 +42,22 @@ impl SessionTable {
         self.sessions.get_mut(&id).map(|session| session.is_closed = true).is_some()
     }
 
-    /// Returns the retentions to commit: for each session that has become silent, so that a later leader knows its
-    /// files, and again for the sorted `ending` ones, which may have got grants since.
-    pub fn begin_retentions(&mut self, ending: &[SessionId]) -> Vec<RetainFiles> {
-        let (mut requests, mut unknown_sessions) = (Vec::new(), Vec::new());
-        for (&id, session) in &self.sessions {
-            if session.is_closed || session.silence < SILENT_STATE_THRESHOLD {
-                continue;
-            }
-            let (is_ending, is_retained) = (ending.binary_search(&id).is_ok(), self.has_retention(id));
-            if session.has_unknown_locks {
-                unknown_sessions.extend((is_ending && !is_retained).then_some(id));
-            } else if (is_ending || !is_retained) && !session.locked_files.is_empty() {
-                let mut files: Vec<_> = session.locked_files.keys().copied().collect();
-                files.sort_unstable();
-                requests.push(RetainFiles { session: id, files, is_shared: false });
-            }
-        }
-        for request in &requests {
-            self.set_retained_files(request.session, Some(request.files.clone()));
-        }
-        if !unknown_sessions.is_empty() {
-            requests.extend(self.share_orphans(unknown_sessions));
-        }
-        requests
+    /// Returns the retention to commit before the end of the expired session `id`, if it needs one.
+    pub fn begin_retention(&mut self, id: SessionId) -> Option<RetainFiles> {
+        let session = self.sessions.get(&id).filter(|session| !session.is_closed)?;
+        let has_unknown_locks = session.has_unknown_locks;
+        let mut files: Vec<_> = session.locked_files.keys().copied().collect();
+        files.sort_unstable();
+        let mut keys = if has_unknown_locks { session.open_files.list_keys() } else { Vec::new() };
+        keys.extend(files.iter().copied().map(OpenFileKey::File));
+        (!keys.is_empty()).then(|| {
+            self.set_retained_files(id, Some(keys));
+            RetainFiles { session: id, files, has_unknown_locks }
+        })
     }
 
-    /// Retains all orphans for `sessions`, which may have any file open. None was deleted while they lasted.
-    fn share_orphans(&mut self, sessions: Vec<SessionId>) -> Vec<RetainFiles> {
-        let mut shared: BTreeSet<_> =
-            self.retentions.get(&SHARED_RETENTION).into_iter().flatten().copied().collect();
-        let mut files: Vec<_> = self
-            .locks
-            .list_orphans()
-            .filter(|&file| shared.insert(file))
-            .take(MAX_SHARED_FILE_COUNT)
-            .collect();
-        if shared.is_empty() {
-            return Vec::new();
-        }
-        self.set_retained_files(SHARED_RETENTION, Some(shared.into_iter().collect()));
-        self.sharing_sessions.extend(&sessions);
-        let build_request =
-            |session| RetainFiles { session, files: std::mem::take(&mut files), is_shared: true };
-        sessions.into_iter().map(build_request).collect()
-    }
-
-    /// Returns the sessions with a retention whose client has returned, and the shared retention once nobody holds it.
-    pub fn list_needless_retentions(&self) -> Vec<SessionId> {
-        let has_returned = |id: &SessionId| {
-            self.sessions.get(id).is_some_and(|session| {
-                session.is_closed || (session.silence < SILENT_STATE_THRESHOLD && !session.has_unknown_locks)
-            })
-        };
-        let is_needless = |id: &SessionId| {
-            has_returned(id) || (*id == SHARED_RETENTION && self.sharing_sessions.is_empty())
-        };
-        self.retentions.keys().copied().filter(is_needless).collect()
+    /// A range counts as one file.
+    pub fn count_retained_files(&self, id: SessionId) -> usize {
+        self.retentions.get(&id).map_or(0, Vec::len)
     }
 }
