@@ -8,7 +8,7 @@ use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{
     Attributes, Create, FileError, FileKind, GetAttributes, GetLayout, NewFile, Open, User,
 };
-use stripefs_rpc::{Credential, TlsTransport, Transport};
+use stripefs_rpc::{Credential, MetadataClient, TlsTransport, Transport};
 use stripefs_runtime::Runtime;
 
 use crate::context::Context;
@@ -68,15 +68,15 @@ impl Client {
         let uid = options.mount_point.is_none().then(|| rustix::process::geteuid().as_raw());
         let job = uid.and_then(|_| find_slurm_job("/proc/self".as_ref()));
         let transport = TlsTransport::new(&credential);
-        let client = Self::start(
-            Runtime::from_tokio(tokio::runtime::Handle::current()),
-            transport.clone(),
-            options.metadata_addresses.clone(),
-            SessionOptions { wait_policy: options.wait_policy, description, uid, job },
-        );
+        let runtime = Runtime::from_tokio(tokio::runtime::Handle::current());
+        let metadata =
+            MetadataClient::with_tls(runtime.clone(), transport.clone(), options.metadata_addresses.clone());
+        let session_options = SessionOptions { wait_policy: options.wait_policy, description, uid, job };
+        let client = Self {
+            context: Arc::new(Context::new(runtime, transport.clone(), metadata.clone(), session_options)),
+        };
         let context = Arc::downgrade(&client.context);
         let is_needed = move || context.upgrade().is_some_and(|context| context.check_open().is_ok());
-        let metadata = client.context.metadata.clone();
         tokio::spawn(stripefs_rpc::follow_revoked_servers(metadata.clone(), transport, is_needed.clone()));
         tokio::spawn(stripefs_rpc::follow_membership(metadata, options.address_file.clone(), is_needed));
         Ok(client)
@@ -90,7 +90,8 @@ impl Client {
         metadata_addresses: Vec<SocketAddr>,
         options: SessionOptions,
     ) -> Self {
-        Self { context: Arc::new(Context::new(runtime, transport, metadata_addresses, options)) }
+        let metadata = MetadataClient::new(runtime.clone(), transport.clone(), metadata_addresses);
+        Self { context: Arc::new(Context::new(runtime, transport, metadata, options)) }
     }
 
     /// Caches attributes, directory entries and the data of sealed files under read leases. No answer changes.

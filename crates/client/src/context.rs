@@ -83,14 +83,14 @@ impl Context {
     pub(crate) fn new(
         runtime: Runtime,
         transport: Arc<dyn Transport>,
-        metadata_addresses: Vec<SocketAddr>,
+        metadata: MetadataClient,
         options: SessionOptions,
     ) -> Self {
         let (id, meter) = (ClientId(runtime.get_random()), Arc::default());
         Self {
             account: options.uid.map(|uid| Account::new(&meter, uid, options.job, None)),
             meter,
-            metadata: MetadataClient::new(runtime.clone(), transport.clone(), metadata_addresses),
+            metadata,
             shards: ShardClient::new(runtime.clone(), transport.clone()),
             runtime,
             transport,

@@ -1,17 +1,50 @@
 //! Refuses the requests of revoked credentials, on new and on open connections.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::RwLock;
 use stripefs_flow::Credit;
 use stripefs_protocol::Frame;
-use stripefs_protocol::metadata::ListRevokedNames;
-use stripefs_protocol::timing::MEMBERSHIP_POLL_INTERVAL;
+use stripefs_protocol::metadata::{ListAppliedRevocations, ListRevokedNames};
+use stripefs_protocol::timing::{MEMBERSHIP_POLL_INTERVAL, UNREACHABLE_TIMEOUT};
 
-use crate::{MetadataClient, Peer, Responder, Service, TlsTransport};
+use crate::{Lane, MetadataClient, Peer, Responder, Service, TlsTransport, Transport};
+
+/// Gives `transport` the list on which a majority of `addresses` agrees, or else every name that one of them lists.
+/// A revoked server at one address can therefore not hide its revocation. Returns whether a majority agrees.
+pub(crate) async fn fetch_revoked_names(
+    transport: Arc<TlsTransport>,
+    addresses: BTreeSet<SocketAddr>,
+) -> bool {
+    let caller: Arc<dyn Transport> = transport.clone();
+    let call_replica = |&address| {
+        tokio::time::timeout(
+            UNREACHABLE_TIMEOUT / 2,
+            caller.call(address, Lane::Control, ListAppliedRevocations),
+        )
+    };
+    let mut replies: FuturesUnordered<_> = addresses.iter().map(call_replica).collect();
+    let mut lists = Vec::new();
+    while let Some(reply) = replies.next().await {
+        let Ok(Ok(names)) = reply else { continue };
+        if lists.iter().filter(|list| **list == names).count() >= addresses.len() / 2 {
+            transport.set_revoked_names(&names);
+            return true;
+        }
+        lists.push(names);
+    }
+    let names: BTreeSet<_> = lists.into_iter().flatten().collect();
+    if !names.is_empty() {
+        transport.set_revoked_names(&names);
+    }
+    false
+}
 
 /// Keeps `transport` from sending to revoked servers, for as long as `is_needed` holds. Runs on tokio.
 pub async fn follow_revoked_servers(
@@ -19,11 +52,18 @@ pub async fn follow_revoked_servers(
     transport: Arc<TlsTransport>,
     is_needed: impl Fn() -> bool,
 ) {
+    let mut has_majority = false;
     loop {
         tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
         if !is_needed() {
             return;
-        } else if let Ok(names) = client.call(ListRevokedNames, Some(MEMBERSHIP_POLL_INTERVAL)).await {
+        }
+        // A revoked server that was the only one to answer at the start may be posing as the leader.
+        if !has_majority {
+            has_majority =
+                fetch_revoked_names(transport.clone(), client.get_addresses().into_iter().collect()).await;
+        }
+        if let Ok(names) = client.call(ListRevokedNames, Some(MEMBERSHIP_POLL_INTERVAL)).await {
             transport.set_revoked_names(&names);
         }
     }

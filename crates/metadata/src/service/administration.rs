@@ -128,10 +128,12 @@ impl Leader {
             Request::SetRevocation(request) => {
                 encode_response::<SetRevocation>(self.set_revocation(request).await?)
             }
-            Request::ListRevokedNames(_) => encode_response::<ListRevokedNames>(
-                self.read_applied_state(|view| Ok(stripefs_controller_state::list_revoked_names(view)?))
-                    .await?,
-            ),
+            Request::ListRevokedNames(_) | Request::ListAppliedRevocations(_) => {
+                encode_response::<ListRevokedNames>(
+                    self.read_applied_state(|view| Ok(stripefs_controller_state::list_revoked_names(view)?))
+                        .await?,
+                )
+            }
             Request::GetCredentialName(_) => {
                 return Err(
                     MetadataError::InvalidRequest("GetCredentialName cannot be relayed".into()).into()

@@ -26,7 +26,9 @@ fn is_permitted(role: Role, request: &MetadataRequest) -> bool {
         MetadataRequest::Server(_) | MetadataRequest::Relay(RelayRequest::Deliver { .. }) => {
             role == Role::Server
         }
-        MetadataRequest::Administration(AdministrationRequest::ListRevokedNames(_)) => true,
+        MetadataRequest::Administration(
+            AdministrationRequest::ListRevokedNames(_) | AdministrationRequest::ListAppliedRevocations(_),
+        ) => true,
         MetadataRequest::Administration(_) => role == Role::Administrator,
     }
 }

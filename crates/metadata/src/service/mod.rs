@@ -195,6 +195,11 @@ impl Replica {
             MetadataRequest::Administration(AdministrationRequest::GetCredentialName(_)) => {
                 Ok(Frame::encode(&Ok::<_, MetadataError>(&self.options.credential_name)))
             }
+            MetadataRequest::Administration(AdministrationRequest::ListAppliedRevocations(_)) => {
+                let view = self.store.get_view();
+                let names = self.runtime.run_blocking(move || crate::list_revoked_names(&*view)).await?;
+                Ok(Frame::encode(&Ok::<_, MetadataError>(names)))
+            }
             request => {
                 if matches!(request, MetadataRequest::Session(SessionRequest::WaitForLeadership(_))) {
                     let election = self.store.wait_for_leader_change(None);

@@ -183,7 +183,7 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
             let transport = TlsTransport::new(&credential);
             let metadata_addresses = configuration.resolve_metadata_addresses()?;
             tracing::info!(name, ?metadata_addresses, "registering");
-            let metadata = MetadataClient::new(runtime.clone(), transport.clone(), metadata_addresses);
+            let metadata = MetadataClient::with_tls(runtime.clone(), transport.clone(), metadata_addresses);
             runtime.spawn(follow_membership(
                 metadata.clone(),
                 Some(configuration.get_address_file()),

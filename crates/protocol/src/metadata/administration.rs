@@ -45,6 +45,7 @@ define_requests! {
         ChangeMetadataMembership => (),
         SetRevocation => (),
         ListRevokedNames => std::collections::BTreeSet<String>,
+        ListAppliedRevocations => std::collections::BTreeSet<String>,
         GetCredentialName => String,
         ConfigureTier => (),
         StartArchiveAction => MigrationId,
@@ -334,6 +335,10 @@ pub struct SetRevocation {
 /// Storage servers may send it too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListRevokedNames;
+
+/// Like [`ListRevokedNames`], but any replica answers it from its own state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAppliedRevocations;
 
 /// Every metadata replica answers it, with the name in its own credential.
 #[derive(Clone, Debug, Serialize, Deserialize)]

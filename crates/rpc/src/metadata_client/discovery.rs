@@ -48,6 +48,7 @@ impl MetadataClient {
         if let Some(leader) = self.0.state.lock().leader {
             return Ok(leader);
         }
+        self.0.preparation.clone().await;
         // Boxed to keep this rare path out of the size and the type of every call's future.
         let route = self.probe_replicas().boxed().await?;
         let leader = self.record_leader(&mut self.0.state.lock(), route);

@@ -7,7 +7,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use stripefs_flow::Backoff;
 use stripefs_layout::BootTime;
@@ -16,8 +17,9 @@ use stripefs_protocol::{Call, Frame};
 use stripefs_runtime::Runtime;
 use tokio::sync::Notify;
 
+use crate::revocation::fetch_revoked_names;
 use crate::transport::decode_reply;
-use crate::{CallError, Lane, RpcError, Transport};
+use crate::{CallError, Lane, RpcError, TlsTransport, Transport};
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(160));
 
@@ -39,6 +41,8 @@ struct Shared {
     /// Held by the one caller that probes the replicas on behalf of all.
     discovery: tokio::sync::Mutex<()>,
     leader_found: Notify,
+    /// Precedes the first discovery.
+    preparation: futures::future::Shared<BoxFuture<'static, ()>>,
 }
 
 struct State {
@@ -77,6 +81,21 @@ impl State {
 
 impl MetadataClient {
     pub fn new(runtime: Runtime, transport: Arc<dyn Transport>, addresses: Vec<SocketAddr>) -> Self {
+        Self::with_preparation(runtime, transport, addresses, async {}.boxed())
+    }
+
+    /// Like [`Self::new`], but `transport` learns the revoked credentials before any replica is taken for the leader.
+    pub fn with_tls(runtime: Runtime, transport: Arc<TlsTransport>, addresses: Vec<SocketAddr>) -> Self {
+        let fetch = fetch_revoked_names(transport.clone(), addresses.iter().copied().collect());
+        Self::with_preparation(runtime, transport, addresses, fetch.map(drop).boxed())
+    }
+
+    fn with_preparation(
+        runtime: Runtime,
+        transport: Arc<dyn Transport>,
+        addresses: Vec<SocketAddr>,
+        preparation: BoxFuture<'static, ()>,
+    ) -> Self {
         let state = Mutex::new(State {
             addresses: Vec::new(),
             leader: None,
@@ -86,7 +105,14 @@ impl MetadataClient {
             successor_search_time: None,
         });
         let (discovery, leader_found) = Default::default();
-        let client = Self(Arc::new(Shared { runtime, transport, state, discovery, leader_found }));
+        let client = Self(Arc::new(Shared {
+            runtime,
+            transport,
+            state,
+            discovery,
+            leader_found,
+            preparation: preparation.shared(),
+        }));
         client.add_addresses(addresses);
         client
     }

@@ -6,12 +6,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefs_protocol::Frame;
-use stripefs_protocol::metadata::{CheckLeader, GetStatus, MetadataError, MetadataRequest, SessionRequest};
+use stripefs_protocol::metadata::{
+    CheckLeader, GetStatus, ListAppliedRevocations, MetadataError, MetadataRequest, SessionRequest,
+};
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::*;
 use stripefs_runtime::Runtime;
 
-use crate::support::{LinkState, Proxy, start_listener};
+use crate::support::{ANY_PORT, LinkState, Proxy, start_listener, wait_until};
 
 /// The leader answers every request other than a probe with `RoleDenied`.
 #[derive(Default)]
@@ -141,4 +143,47 @@ async fn calls_leave_a_former_leader_that_sends_only_keepalives() {
         let repeat_call = async { while client.call(GetStatus, call_timeout).await.err() != expected {} };
         tokio::time::timeout(30 * SILENCE_TIMEOUT, repeat_call).await.unwrap();
     }
+}
+
+/// Lists `revoked_names`, and passes other requests to `replica`.
+struct RevocationList {
+    revoked_names: Vec<String>,
+    replica: Arc<Replica>,
+}
+
+impl Service for RevocationList {
+    fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
+        if request.header == Frame::encode(&MetadataRequest::from(ListAppliedRevocations)).header {
+            responder.respond::<ListAppliedRevocations>(Ok(self.revoked_names.iter().cloned().collect()));
+        } else {
+            self.replica.clone().handle_call(peer, request, responder);
+        }
+    }
+
+    fn handle_message(self: Arc<Self>, _: &Peer, _: Frame) {}
+}
+
+#[tokio::test]
+async fn a_new_client_does_not_take_a_revoked_server_for_the_leader() {
+    let authority = Authority::generate().unwrap();
+    let replicas = [("old", "member"), ("member", "old"), ("member", "old")].map(|(name, revoked_name)| {
+        let credential = authority.issue_credential(Role::Server, name).unwrap();
+        let listener = Listener::bind(ANY_PORT.parse().unwrap(), &credential).unwrap();
+        let (replica, address) = (Arc::<Replica>::default(), listener.get_address());
+        let service = RevocationList { revoked_names: vec![revoked_name.into()], replica: replica.clone() };
+        tokio::spawn(listener.serve(Arc::new(service)));
+        (replica, address)
+    });
+    replicas[1..].iter().for_each(|(replica, _)| replica.follow_leader(None));
+    let client = MetadataClient::with_tls(
+        Runtime::from_tokio(tokio::runtime::Handle::current()),
+        TlsTransport::new(&authority.issue_credential(Role::Client, "client").unwrap()),
+        replicas.iter().map(|(_, address)| *address).collect(),
+    );
+    let elect_leader = async {
+        wait_until(|| replicas[1].0.probe_count.load(Ordering::Relaxed) > 0).await;
+        *replicas[1].0.error.lock() = None;
+    };
+    tokio::join!(assert_leader_answers(&client), elect_leader);
+    assert_eq!(replicas[0].0.probe_count.load(Ordering::Relaxed), 0);
 }
