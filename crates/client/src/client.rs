@@ -6,7 +6,7 @@ use std::sync::Arc;
 use stripefs_layout::{FileId, SessionId, Striping};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{
-    Attributes, Create, FileError, FileKind, GetAttributes, GetLayout, NewFile, Open, User,
+    Attributes, Create, FileError, FileKind, GetAttributes, NewFile, Open, User,
 };
 use stripefs_rpc::{Credential, MetadataClient, TlsTransport, Transport};
 use stripefs_runtime::Runtime;
@@ -161,19 +161,7 @@ impl Client {
         let created = result?;
         let file = created.attributes.file;
         let layout_lock = LayoutLockReference::new(&self.context, file, access);
-        let grant = match created.grant {
-            Some(grant) => grant,
-            None => {
-                let build_call = |session| GetLayout {
-                    session: Some(session),
-                    file,
-                    mode: access,
-                    write_range: None,
-                    failures: Vec::new(),
-                };
-                self.context.call_in_session(build_call).await?
-            }
-        };
+        let grant = created.grant.ok_or(FileError::StaleHandle)?;
         let open_file = OpenFile::attach(&self.context, grant, ticket);
         if let Some(session) = self.context.sessions.get_current() {
             self.context.retain_new_file(&open_file, session.id);

@@ -9,7 +9,6 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_coding::ShardClient;
 use stripefs_layout::{BootTime, ClientId, FileId};
-use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{
     Attempt, AttributeChanges, Attributes, ExtendAttempt, GetAttributes, MetadataError, RequestId,
     SetAttributes, TypedAttempt, User,
@@ -18,6 +17,7 @@ use stripefs_protocol::timing::{
     DEADLINE_EXTENSION_INTERVAL, SESSION_POLL_INTERVAL, SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT,
     WRITE_ATTEMPT_LIFETIME,
 };
+use stripefs_protocol::{Call, OpenPermit};
 use stripefs_rpc::{Lane, MetadataClient, Transport};
 use stripefs_runtime::Runtime;
 use tokio::sync::oneshot;
@@ -208,7 +208,7 @@ impl Context {
         build_call: impl FnOnce(RequestId) -> C,
     ) -> Result<C::Response> {
         let (id, _in_flight) = self.allocate_request_id();
-        self.send_scoped_change(ChangeScope::Other, id, build_call(id)).await
+        self.send_scoped_change(ChangeScope::Other, id, None, build_call(id)).await
     }
 
     /// Like [`Self::change_metadata`], but it also takes effect once if a successor repeats it.
@@ -228,17 +228,18 @@ impl Context {
         id: RequestId,
         call: C,
     ) -> Result<C::Response> {
-        self.send_scoped_change(ChangeScope::Namespace, id, call).await
+        self.send_scoped_change(ChangeScope::Namespace, id, None, call).await
     }
 
     async fn send_scoped_change<C: Call<Error = MetadataError>>(
         &self,
         scope: ChangeScope,
         id: RequestId,
+        permit: Option<OpenPermit>,
         call: C,
     ) -> Result<C::Response> {
         let mut attempts = Attempts::new(self, scope);
-        let result = self.repeat_call(call, Some((id, &mut attempts))).await;
+        let result = self.repeat_call(call, Some((id, permit, &mut attempts))).await;
         attempts.finish(!matches!(result, Err(Error::Unreachable { .. } | Error::Closed))).await;
         result
     }
@@ -247,13 +248,18 @@ impl Context {
     async fn send_attempts<C: Call<Error = MetadataError>>(
         &self,
         call: &mut C,
-        (id, attempts): &mut (RequestId, &mut Attempts<'_>),
+        (id, permit, attempts): &mut (RequestId, Option<OpenPermit>, &mut Attempts<'_>),
         retry: &Retry,
     ) -> Result<C::Response> {
         loop {
             let sample = self.leader_clock.fetch_leader_sample(self).await?;
             let expiry = self.runtime.get_boot_time() + retry.get_attempt_lifetime();
-            let attempt = Attempt { id: *id, deadline: sample.get_deadline(expiry), request: call.clone() };
+            let attempt = Attempt {
+                id: *id,
+                deadline: sample.get_deadline(expiry),
+                permit: *permit,
+                request: call.clone(),
+            };
             attempts.begin_attempt(expiry)?;
             let result = tokio::select! {
                 biased;
@@ -321,11 +327,13 @@ impl Context {
         if self.is_in_outage() {
             self.wait_for_metadata_service().await?;
         }
-        let context = self.clone();
+        let (context, permit) = (self.clone(), self.find_open_file(file).and_then(|file| file.get_permit()));
         let truncate = async move {
             let (id, _in_flight) = context.allocate_change_id(ChangeKind::Truncate, file);
             let (call, send_time) = (build_call(id), context.runtime.get_boot_time());
-            let result = context.retry_without_timeout(|| context.send_change(id, call.clone())).await;
+            let send_truncate =
+                || context.send_scoped_change(ChangeScope::Namespace, id, permit, call.clone());
+            let result = context.retry_without_timeout(send_truncate).await;
             let has_expired = session.is_some_and(|session| detect_expiry(&session, &result));
             let attributes = if has_expired { Err(Error::LockLost(file)) } else { result }?;
             OpenFile::publish_truncate(&context, file, send_time).await;
@@ -379,7 +387,7 @@ impl Context {
     async fn repeat_call<C: Call<Error = MetadataError>>(
         &self,
         mut call: C,
-        mut change: Option<(RequestId, &mut Attempts<'_>)>,
+        mut change: Option<(RequestId, Option<OpenPermit>, &mut Attempts<'_>)>,
     ) -> Result<C::Response> {
         self.check_open()?;
         self.account.iter().for_each(Account::record_metadata_call);

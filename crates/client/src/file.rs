@@ -45,6 +45,7 @@ pub(crate) struct HandleRecord {
     user: User,
     file: FileId,
     mode: AccessMode,
+    permit: Option<stripefs_protocol::OpenPermit>,
     lock_epoch: LockEpoch,
     has_exclusive_lock: bool,
     /// The errno that a sync reports for the first failed write, and that write's message.
@@ -120,6 +121,7 @@ impl File {
             user,
             file: file.id,
             mode: layout_lock.mode,
+            permit: file.get_permit(),
             lock_epoch,
             has_exclusive_lock: false,
             write_error: None,
@@ -132,7 +134,12 @@ impl File {
     /// Returns a predecessor's handle.
     pub(crate) fn recover(context: &Arc<Context>, record: Record<HandleRecord>, value: HandleRecord) -> Self {
         let layout_lock = LayoutLockReference::new(context, value.file, value.mode);
-        Self::from_record(OpenFile::attach_recovered(context, value.file), layout_lock, Some(record), value)
+        Self::from_record(
+            OpenFile::attach_recovered(context, value.file, value.permit),
+            layout_lock,
+            Some(record),
+            value,
+        )
     }
 
     fn from_record(

@@ -129,9 +129,9 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
             SessionRequest::SetFileLock(SetFileLock { lock, .. })
             | SessionRequest::TestFileLock(TestFileLock { lock, .. }),
         ) if lock.range.is_empty() => Err(FileError::InvalidArgument.into()),
-        Layout(LayoutRequest::GetLayout(request)) => {
-            check_limit("route failure count", request.failures.len(), MAX_LIST_LENGTH)
-        }
+        Layout(
+            LayoutRequest::GetLayout(request) | LayoutRequest::RenewLayout(RenewLayout { request, .. }),
+        ) => check_limit("route failure count", request.failures.len(), MAX_LIST_LENGTH),
         Layout(LayoutRequest::RestoreFile(request)) if request.bandwidth_limit == Some(0) => {
             Err(MetadataError::InvalidRequest("bandwidth_limit must be above 0".into()))
         }

@@ -32,7 +32,7 @@ mod version_set;
 
 pub use call::Call;
 use call::define_requests;
-pub use capability::{AccessMode, Capability, CapabilityKey};
+pub use capability::{AccessMode, Capability, CapabilityKey, OpenPermit};
 pub use codec::{DecodeError, Frame};
 pub use payload::{Payload, compute_checksum};
 pub use version_set::VersionSet;

@@ -176,7 +176,11 @@ impl StorageServer {
         continuation: Continuation,
         responder: Responder,
     ) {
-        let is_permitted = self.capability_key.is_signer_of(&access.capability)
+        let is_signed = match continuation {
+            Continuation::Stat => self.capability_key.permits_attributes(&access.capability),
+            _ => self.capability_key.is_signer_of(&access.capability),
+        };
+        let is_permitted = is_signed
             && (access.capability.mode == AccessMode::ReadWrite
                 || !matches!(continuation, Continuation::Mutate(_)));
         let kind = if is_permitted { kind } else { Err(StorageError::PermissionDenied) };
@@ -333,7 +337,9 @@ impl Service for StorageServer {
             StorageRequest::ReleasePageLease(call) if is_signed(&call.capability) => {
                 self.node.coordinators.release_lease(call, responder)
             }
-            StorageRequest::PublishChange(call) if is_signed(&call.capability) => {
+            StorageRequest::PublishChange(call)
+                if self.capability_key.permits_attributes(&call.capability) =>
+            {
                 self.node.coordinators.publish_change(call, responder)
             }
             StorageRequest::ExtendDeadline(_)

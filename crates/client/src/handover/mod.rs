@@ -119,7 +119,7 @@ impl Context {
         Ok(files)
     }
 
-    fn find_open_file(&self, file: FileId) -> Option<Arc<OpenFile>> {
+    pub(crate) fn find_open_file(&self, file: FileId) -> Option<Arc<OpenFile>> {
         self.sessions.layout_locks.lock().get_file(file)
     }
 

@@ -310,7 +310,11 @@ impl LeaseHolder {
                 return Err(Error::NotMounted);
             }
             let ticket = context.create_grant_ticket();
-            let request = context.call_in_session(|session| AcquirePageLease { session, file });
+            let request = context.call_in_session(|session| AcquirePageLease {
+                session,
+                file,
+                permit: self.file.get_permit(),
+            });
             let grant = if view.objects.is_empty() {
                 Some(request.await?)
             } else if view.is_sealed && is_mount && !is_overdue {

@@ -50,9 +50,9 @@ pub(crate) use seek::SeekTarget;
 use size::Snapshot;
 use stripefs_flow::Rounds;
 use stripefs_layout::{BootTime, FileId, Generation, ObjectId};
-use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{FileError, GetLayout, LayoutGrant, RouteFailure};
+use stripefs_protocol::metadata::{FileError, GetLayout, LayoutGrant, RenewLayout, RouteFailure};
 use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
+use stripefs_protocol::{AccessMode, OpenPermit};
 use tokio::sync::Notify;
 use view::LayoutView;
 pub use write_back::PageOrigin;
@@ -83,6 +83,8 @@ pub(crate) struct OpenFile {
     pub(crate) context: Arc<Context>,
     /// `None` if this state only serves one query of the attributes.
     layout_lock: Option<LayoutLockReference>,
+    /// The one with the highest mode that any open has returned.
+    permit: Mutex<Option<OpenPermit>>,
     view: RwLock<Arc<LayoutView>>,
     view_changed: Notify,
     refresh: Mutex<RefreshState>,
@@ -121,6 +123,7 @@ impl OpenFile {
             id: grant.capability.file,
             context: context.clone(),
             layout_lock,
+            permit: Mutex::new(grant.permit),
             view: RwLock::new(Arc::new(LayoutView::new(grant, None, |address| context.get_server(address)))),
             view_changed: Notify::new(),
             refresh: Mutex::default(),
@@ -155,6 +158,9 @@ impl OpenFile {
         table.insert_file(&file);
         table.record_page_lease(&grant, ticket);
         drop(table);
+        let mut permit = file.permit.lock();
+        *permit = permit.iter().copied().chain(grant.permit).max_by_key(OpenPermit::get_mode);
+        drop(permit);
         file.install_grant(grant);
         file
     }
@@ -164,8 +170,19 @@ impl OpenFile {
         let open_file = context.sessions.layout_locks.lock().get_file(file);
         match open_file {
             Some(open_file) => Ok(open_file),
-            None => Ok(Self::new(context, context.call_metadata(create_request(file)).await?, None)),
+            None => {
+                let call = RenewLayout { request: create_request(file), permit: None };
+                Ok(Self::new(context, context.call_metadata(call).await?, None))
+            }
         }
+    }
+
+    pub(crate) fn get_permit(&self) -> Option<OpenPermit> {
+        *self.permit.lock()
+    }
+
+    fn add_permit(&self, request: GetLayout) -> RenewLayout {
+        RenewLayout { request, permit: self.get_permit() }
     }
 
     pub(crate) fn get_generation(&self) -> Generation {
@@ -224,7 +241,9 @@ impl OpenFile {
         let grant = if request.write_range.is_some() {
             let mode = AccessMode::ReadWrite;
             self.context
-                .call_in_session(|id| GetLayout { session: Some(id), mode, ..request.clone() })
+                .call_in_session(|id| {
+                    self.add_permit(GetLayout { session: Some(id), mode, ..request.clone() })
+                })
                 .await?
         } else {
             self.call_get_layout(request, |request| self.context.call_metadata(request)).await?
@@ -236,12 +255,13 @@ impl OpenFile {
     async fn call_get_layout<F: Future<Output = Result<LayoutGrant>>>(
         &self,
         request: GetLayout,
-        send_request: impl Fn(GetLayout) -> F,
+        send_call: impl Fn(RenewLayout) -> F,
     ) -> Result<LayoutGrant> {
+        let send_request = |request| send_call(self.add_permit(request));
         if let Some(session) = self.context.sessions.get_current().filter(|_| self.layout_lock.is_some()) {
             let mode = self.context.sessions.layout_locks.lock().get_mode(self.id);
             let result = send_request(GetLayout { session: Some(session.id), mode, ..request.clone() }).await;
-            // Access is denied if the last writer has closed the file since.
+            // Access is denied if the last writer has closed the file since, or the first has yet to open it.
             if !detect_expiry(&session, &result) && result != Err(Error::File(FileError::AccessDenied)) {
                 return result;
             }

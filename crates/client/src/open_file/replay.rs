@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stripefs_layout::{FileId, Generation, Layout, ObjectId, Sequence, Striping, Timestamp, subtract_ranges};
 use stripefs_protocol::metadata::LayoutGrant;
 use stripefs_protocol::storage::Operation;
-use stripefs_protocol::{AccessMode, CapabilityKey, Payload};
+use stripefs_protocol::{AccessMode, CapabilityKey, OpenPermit, Payload};
 
 use super::mutate::Mutation;
 use super::overflow::{OverflowDestination, OverflowPlan};
@@ -22,9 +22,14 @@ use crate::numbers::InFlightNumber;
 impl OpenFile {
     /// Returns the state of a file that a predecessor has opened, without a request. Its layout has no objects and
     /// precedes all generations, so the first call fetches the current one.
-    pub(crate) fn attach_recovered(context: &Arc<Context>, file: FileId) -> Arc<Self> {
+    pub(crate) fn attach_recovered(
+        context: &Arc<Context>,
+        file: FileId,
+        permit: Option<OpenPermit>,
+    ) -> Arc<Self> {
         let grant = LayoutGrant {
             capability: CapabilityKey([0; 32]).sign_capability(file, Generation::default(), AccessMode::Read),
+            permit,
             layout: Layout::new(&Striping::default()),
             routes: Vec::new(),
             groups: Vec::new(),

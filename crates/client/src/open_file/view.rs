@@ -170,6 +170,7 @@ mod tests {
         layout.components[0].objects.push(ObjectId(1));
         let grant = LayoutGrant {
             capability: CapabilityKey([0; 32]).sign_capability(FileId(2), Generation(generation), mode),
+            permit: None,
             layout,
             routes: vec![Route {
                 object: ObjectId(1),

@@ -125,3 +125,63 @@ async fn a_revocation_checks_the_credentials_of_the_servers() {
         assert!(error.to_string().contains(expected), "{error}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_the_permit_of_an_open_gives_access_to_data() {
+    use stripefs_protocol::metadata::{MetadataError, Open, RenewLayout};
+    use stripefs_protocol::storage::{ObjectAccess, StatObject};
+
+    let cluster = Cluster::start().await;
+    let ((writer, _), (client, link)) =
+        (cluster.open_file().await, cluster.start_client(WaitPolicy::Timeout));
+    writer.write_at(0, create_data(1, 10)).await.unwrap();
+    let other = client.open_path(ROOT, "/other", &OpenOptions::for_creating(0o644)).await.unwrap();
+    let (file, session) = (writer.get_id(), client.open_session().await.unwrap());
+    let (administration, transport): (_, Arc<dyn Transport>) = (client.get_administration(), link);
+    let open_for_reading = async |file| {
+        let call = Open { user: ROOT.clone(), session, file, mask: 4, holder: None };
+        administration.call(call).await.unwrap().grant.permit
+    };
+    let renew_layout = async |permit, mode| {
+        let request =
+            GetLayout { session: Some(session), file, mode, write_range: None, failures: Vec::new() };
+        administration.call(RenewLayout { request, permit }).await
+    };
+    let (read_permit, foreign_permit) =
+        (open_for_reading(file).await, open_for_reading(other.get_id()).await);
+    for permit in [None, read_permit] {
+        let grant = renew_layout(permit, AccessMode::Read).await.unwrap();
+        let (primary, epoch) = (grant.routes[0].primary, grant.routes[0].epoch);
+        let access = ObjectAccess {
+            target: primary.target,
+            replica: primary.replica,
+            epoch,
+            capability: grant.capability,
+        };
+        transport.call(primary.address, Lane::Control, StatObject { access }).await.unwrap();
+        let read =
+            transport.call(primary.address, Lane::Control, Read { access, range: 0..10, is_leased: false });
+        let expected_error = permit.is_none().then_some(CallError::Service(StorageError::PermissionDenied));
+        assert_eq!(read.await.err(), expected_error);
+        assert_eq!(renew_layout(permit, AccessMode::ReadWrite).await, Err(FileError::AccessDenied.into()));
+    }
+    assert_eq!(renew_layout(foreign_permit, AccessMode::Read).await, Err(FileError::StaleHandle.into()));
+
+    let call =
+        GetLayout { session: None, file, mode: AccessMode::Read, write_range: None, failures: Vec::new() };
+    let client_link: Arc<dyn Transport> = cluster.create_link(stripefs_rpc::Role::Client, 201);
+    let result = client_link.call(get_address(METADATA_HOST), Lane::Control, call).await;
+    assert_eq!(result, Err(CallError::Service(MetadataError::RoleDenied)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_truncate_that_claims_a_handle_for_writing_needs_one() {
+    let cluster = Cluster::start().await;
+    let ((file, _), (client, _)) = (cluster.open_file().await, cluster.start_client(WaitPolicy::Timeout));
+    let user = &User { uid: 5, gid: 5, supplementary_groups: Vec::new() };
+    let changes = AttributeChanges { size: Some(7), ..Default::default() };
+    let _reader = client.open_file(user, file.get_id(), 4).await.unwrap();
+    let result = client.set_attributes(user, file.get_id(), changes.clone(), true).await;
+    assert_eq!(result, Err(FileError::AccessDenied.into()));
+    assert_eq!(file.set_attributes(user, changes).await.unwrap().size, 7);
+}

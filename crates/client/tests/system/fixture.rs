@@ -27,7 +27,7 @@ use tokio::time::sleep;
 pub const UNIT: u64 = 64 * KIB;
 pub const ROOT: &User = &User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
 const SERVER_COUNT: u8 = 4;
-const METADATA_HOST: u8 = 100;
+pub const METADATA_HOST: u8 = 100;
 const LATENCY: Duration = Duration::from_millis(1);
 
 pub fn get_address(host: u8) -> SocketAddr {
@@ -244,7 +244,7 @@ impl Cluster {
         self.server_links[index] = self.start_server(index as u8 + 1, configure).await;
     }
 
-    fn create_link(&self, role: Role, host: u8) -> Arc<Link> {
+    pub fn create_link(&self, role: Role, host: u8) -> Arc<Link> {
         let peer = Peer { role, name: "test".into(), address: get_address(host) };
         Arc::new(Link {
             services: self.services.clone(),

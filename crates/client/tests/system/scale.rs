@@ -20,7 +20,7 @@ async fn a_swap_waits_for_no_holder_and_live_holders_acknowledge_it_within_a_few
         link.set_interceptor(move |request| match request {
             _ if index < 10 => Fault::Delay(Duration::from_secs(8)),
             // As on a busy leader, the next renewal overtakes the new layout.
-            Request::Metadata(MetadataRequest::Layout(LayoutRequest::GetLayout(_))) => {
+            Request::Metadata(MetadataRequest::Layout(LayoutRequest::RenewLayout(_))) => {
                 Fault::Delay(Duration::from_millis(50))
             }
             _ => Fault::None,

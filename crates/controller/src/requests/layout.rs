@@ -150,6 +150,7 @@ impl Controller {
         };
         LayoutGrant {
             capability: self.capability_key.sign_capability(request.file, record.generation, mode),
+            permit: None,
             layout: record.get_layout(),
             routes: record.objects.iter().map(describe_object).collect(),
             groups: describe_groups(&cluster, record),

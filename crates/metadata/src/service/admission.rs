@@ -16,6 +16,7 @@ fn is_permitted(role: Role, request: &MetadataRequest) -> bool {
             | SessionRequest::ListMetadataAddresses(_),
         )
         | MetadataRequest::Relay(RelayRequest::Forward { .. }) => true,
+        MetadataRequest::Layout(LayoutRequest::GetLayout(_)) => role == Role::Administrator,
         MetadataRequest::Namespace(_)
         | MetadataRequest::Session(_)
         | MetadataRequest::Layout(_)
@@ -71,6 +72,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
         MetadataRequest::Layout(LayoutRequest::SetStriping(SetStriping { user, .. })) => Some(user),
         MetadataRequest::Layout(
             LayoutRequest::GetLayout(_)
+            | LayoutRequest::RenewLayout(_)
             | LayoutRequest::GetStriping(_)
             | LayoutRequest::RestoreFile(_)
             | LayoutRequest::FindFreedWrite(_)

@@ -79,7 +79,7 @@ impl Leader {
             let (deadline, attempt_count) = state.changes.entry(key).or_default();
             (*deadline, *attempt_count) = (attempt.deadline.time.max(*deadline), *attempt_count + 1);
         }
-        let result = self.clone().answer_plain_request(credential_name, request).await;
+        let result = self.clone().answer_plain_request(credential_name, request, attempt.permit).await;
         let changes = &mut self.deadlines.state.lock().changes;
         match changes.get_mut(&key) {
             Some((_, attempt_count @ 2..)) => *attempt_count -= 1,

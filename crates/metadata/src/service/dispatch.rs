@@ -8,7 +8,7 @@ use stripefs_controller_state::record::freed::{find_freed_write, list_freed_eras
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::verification::ScrubCodewords;
-use stripefs_protocol::{Call, Frame};
+use stripefs_protocol::{Call, Frame, OpenPermit};
 
 use super::Leader;
 use super::removed_files::{ReplacedFile, is_stale};
@@ -43,7 +43,7 @@ impl Leader {
             MetadataRequest::Deadline(DeadlineRequest::EncodedAttempt(attempt)) => {
                 Box::pin(leader.answer_attempt(credential_name, attempt)).await
             }
-            request => leader.answer_plain_request(credential_name, request).await,
+            request => leader.answer_plain_request(credential_name, request, None).await,
         };
         if is_stale(&result) {
             self.record_stale_handle();
@@ -54,9 +54,11 @@ impl Leader {
     pub async fn answer_plain_request(
         self: Arc<Self>,
         credential_name: &str,
-        request: MetadataRequest,
+        mut request: MetadataRequest,
+        permit: Option<OpenPermit>,
     ) -> Result<Frame> {
         self.check_suspension(&request).await?;
+        self.verify_write_handle(&mut request, permit);
         self.check_ownership(credential_name, &request)?;
         if can_observe_changes(&request) {
             self.wait_for_expired_proposals().await;
@@ -244,6 +246,9 @@ impl Leader {
         Ok(match request {
             LayoutRequest::GetLayout(request) => {
                 encode_response::<GetLayout>(self.get_layout(request).await?)
+            }
+            LayoutRequest::RenewLayout(request) => {
+                encode_response::<RenewLayout>(self.renew_layout(request).await?)
             }
             LayoutRequest::GetStriping(GetStriping { file }) => {
                 let controller = self.controller.clone();

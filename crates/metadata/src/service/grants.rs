@@ -69,6 +69,7 @@ impl Leader {
         }
         if reason != GrantReason::Refresh {
             self.commit_open_files(update_number).await?;
+            grant.permit = Some(self.capability_key.sign_permit(file, mode));
         }
         Ok(grant)
     }

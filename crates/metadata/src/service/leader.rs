@@ -41,6 +41,7 @@ pub(super) struct Leader {
     pub runtime: Runtime,
     pub store: Arc<dyn ReplicatedStore>,
     pub term: u64,
+    pub capability_key: CapabilityKey,
     pub controller: Arc<Controller>,
     sessions: Arc<SharedSessions>,
     pub lock_waiters: Mutex<LockWaiters>,
@@ -125,7 +126,8 @@ impl Leader {
         let view = store.get_view();
         runtime.run_blocking(move || check_schema(&*view)).await?;
         let change = Change::BeginTerm { root: options.root_directory, new_key: generate_key(runtime) };
-        let key = commit_command(&**store, Command { term, time: runtime.get_wall_time(), change }).await?;
+        let key: CapabilityKey =
+            commit_command(&**store, Command { term, time: runtime.get_wall_time(), change }).await?;
 
         // No command of an earlier term applies from here on, so this view has every inherited session.
         let view = store.get_view();
@@ -156,7 +158,7 @@ impl Leader {
             store.clone(),
             sessions.clone(),
             get_owner,
-            key,
+            key.clone(),
             options.controller.clone(),
         )?;
         let (runtime, store) = (runtime.clone(), store.clone());
@@ -169,6 +171,7 @@ impl Leader {
             runtime,
             store,
             term,
+            capability_key: key,
             controller,
             sessions,
             lock_waiters: Mutex::default(),

@@ -15,6 +15,7 @@ mod monitoring;
 mod own_changes;
 mod ownership;
 mod page_leases;
+mod permits;
 mod point_reads;
 mod quota_usage;
 mod quotas;

@@ -17,7 +17,9 @@ fn get_actors(request: &MetadataRequest) -> (Option<SessionId>, Option<LeaseHold
         Namespace(NamespaceRequest::Open(open)) => (Some(open.session), open.holder),
         Namespace(NamespaceRequest::Create(create)) => (get_opening_session(create), None),
         Namespace(NamespaceRequest::SetAttributes(request)) => (request.lock_session, None),
-        Layout(LayoutRequest::GetLayout(request)) => (request.session, None),
+        Layout(
+            LayoutRequest::GetLayout(request) | LayoutRequest::RenewLayout(RenewLayout { request, .. }),
+        ) => (request.session, None),
         Session(
             SessionRequest::RenewSession(RenewSession { session, .. })
             | SessionRequest::AcquirePageLease(AcquirePageLease { session, .. })

@@ -5,7 +5,7 @@ use std::time::Duration;
 use stripefs_controller_state::get_file_summary;
 use stripefs_layout::{ClientId, FileId, SessionId};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{AcquirePageLease, LayoutGrant, WaitForPageRecalls};
+use stripefs_protocol::metadata::{AcquirePageLease, LayoutGrant, RenewLayout, WaitForPageRecalls};
 use stripefs_protocol::timing::TRUNCATE_RECALL_TIMEOUT;
 
 use super::Leader;
@@ -44,10 +44,10 @@ impl Leader {
 
     pub async fn acquire_page_lease(
         &self,
-        AcquirePageLease { session, file }: AcquirePageLease,
+        AcquirePageLease { session, file, permit }: AcquirePageLease,
     ) -> Result<LayoutGrant> {
         let request = build_layout_request(session, file, AccessMode::Read);
-        Ok(self.add_page_lease(session, self.get_layout(request).await?))
+        Ok(self.add_page_lease(session, self.renew_layout(RenewLayout { request, permit }).await?))
     }
 
     pub async fn wait_for_page_recalls(&self, request: WaitForPageRecalls) -> Result<()> {

@@ -321,10 +321,10 @@ async fn a_page_lease_is_recalled_while_the_recall_of_an_older_one_is_unacknowle
     let description = ClientDescription { mount_point: Some("/mnt".into()), ..Default::default() };
     let session = fixture.call(OpenSession { client: ClientId(1), description }).await.unwrap();
     let mut renewal = fixture.reassert_locks(session, &[]).await.unwrap();
-    assert!(fixture.call(AcquirePageLease { session, file }).await.unwrap().has_page_lease);
+    assert!(fixture.call(AcquirePageLease { session, file, permit: None }).await.unwrap().has_page_lease);
     // The mount's own truncate leaves its first lease in place.
     truncate_file(&fixture, file).await;
-    let grant = fixture.call(AcquirePageLease { session, file }).await.unwrap();
+    let grant = fixture.call(AcquirePageLease { session, file, permit: None }).await.unwrap();
     assert!(grant.has_page_lease);
     for generation in [grant.capability.generation, grant.capability.generation.get_next()] {
         fixture.call(WaitForPageRecalls { session: None, file }).await.unwrap();

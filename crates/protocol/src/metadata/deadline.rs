@@ -32,6 +32,8 @@ pub struct ExtendAttempt {
 pub struct Attempt<C> {
     pub id: RequestId,
     pub deadline: ServerClock,
+    /// For a truncate through a handle.
+    pub permit: Option<crate::OpenPermit>,
     pub request: C,
 }
 
@@ -49,8 +51,8 @@ impl<C: Call<Error = MetadataError>> Call for TypedAttempt<C> {
 }
 
 impl<C: Call> From<TypedAttempt<C>> for MetadataRequest {
-    fn from(TypedAttempt(Attempt { id, deadline, request }): TypedAttempt<C>) -> Self {
-        Attempt { id, deadline, request: Frame::encode::<C::Request>(&request.into()).header }.into()
+    fn from(TypedAttempt(Attempt { id, deadline, permit, request }): TypedAttempt<C>) -> Self {
+        Attempt { id, deadline, permit, request: Frame::encode::<C::Request>(&request.into()).header }.into()
     }
 }
 

@@ -12,11 +12,12 @@ use super::{ArchiveState, GetArchiveState, MetadataError, MetadataRequest, Reque
 use crate::coding::{CodingGroup, GroupThreshold};
 use crate::history::WriteId;
 use crate::object::ReplicaLocation;
-use crate::{AccessMode, Capability, define_requests};
+use crate::{AccessMode, Capability, OpenPermit, define_requests};
 
 define_requests! {
     LayoutRequest within MetadataRequest::Layout, MetadataError {
         GetLayout => LayoutGrant,
+        RenewLayout => LayoutGrant,
         GetStriping => StripingReport,
         SetStriping => (),
         RestoreFile => (),
@@ -96,6 +97,8 @@ pub struct Route {
 pub struct LayoutGrant {
     /// Names the file and the generation.
     pub capability: Capability,
+    /// Set in the reply to an open or a create.
+    pub permit: Option<OpenPermit>,
     pub layout: Layout,
     /// One per object, sorted by object ID. Objects that a restripe has replaced are listed until they are
     /// freed, so that a client can learn the outcome of its mutations there.
@@ -156,6 +159,14 @@ pub struct RouteFailure {
 }
 
 /// Returns the current layout of a file that the client has opened, or is about to `stat`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewLayout {
+    pub request: GetLayout,
+    /// Without it, the capability gives no access to the file's data.
+    pub permit: Option<OpenPermit>,
+}
+
+/// Returns the current layout of any file to an administrator. Clients send it within [`RenewLayout`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetLayout {
     /// Takes or renews a layout lock. `None` suffices for querying attributes.

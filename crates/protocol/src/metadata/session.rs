@@ -98,6 +98,7 @@ pub struct Renewal {
 pub struct AcquirePageLease {
     pub session: SessionId,
     pub file: FileId,
+    pub permit: Option<crate::OpenPermit>,
 }
 
 /// Answered once no session but `session` can use a page lease of the leader from an earlier generation of `file`.
