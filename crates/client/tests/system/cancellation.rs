@@ -248,3 +248,39 @@ async fn an_unlock_waits_for_a_dropped_change_of_mode() {
     sleep(SLOW_LINK_DELAY).await;
     assert_eq!(other.get_attributes().await.unwrap().mode, 0o600);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_truncate_of_a_client_that_dies_in_a_metadata_outage_erases_no_later_write() {
+    const COMMIT_LATENCY: Duration = Duration::from_millis(100);
+    for (step_count, is_open_first) in (1..10).flat_map(|count| [(count, true), (count, false)]) {
+        let cluster = Cluster::start().await;
+        let ((file, link), (client, _)) =
+            (cluster.open_file().await, cluster.start_client(WaitPolicy::Forever));
+        file.write_at(0, create_data(1, 10)).await.unwrap();
+        client.open_session().await.unwrap();
+        let id = file.get_id();
+        let writer = tokio::spawn(async move {
+            sleep(if is_open_first { Duration::ZERO } else { COMMIT_LATENCY * 6 / 5 }).await;
+            let other = client.open_file(ROOT, id, 6).await.unwrap();
+            sleep_seconds(6).await;
+            other.write_at(0, create_data(2, 10)).await.unwrap();
+            other
+        });
+        sleep(COMMIT_LATENCY).await;
+        cluster.consensus.set_commit_latency(COMMIT_LATENCY);
+        _ = timeout(step_count * COMMIT_LATENCY / 2, file.set_size(0)).await;
+        link.set_interceptor(|_| Fault::Refuse);
+        let change =
+            stripefs_consensus::LeaderChange { commit_pending_proposals: true, ..Default::default() };
+        cluster.consensus.set_leader(None, change);
+        sleep_seconds(10).await;
+        cluster.consensus.set_leader(Some(0), change);
+        let other = writer.await.unwrap();
+        sleep_seconds(5).await;
+        assert_eq!(
+            read_runs(&other).await,
+            [(2, 10)],
+            "step_count={step_count} is_open_first={is_open_first}"
+        );
+    }
+}

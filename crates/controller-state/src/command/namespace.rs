@@ -69,6 +69,15 @@ pub fn create_file(
     Ok(())
 }
 
+/// Starts a generation without any other change, unless the file is sealed or being sealed.
+pub fn fence_writers(transaction: &mut dyn Transaction, file: FileId) -> Result<(), UpdateError> {
+    let mut update = FileUpdate::load(transaction, file)?;
+    if update.record.seal_state == SealState::Unsealed {
+        update.record.start_barrier(None, false);
+    }
+    Ok(update.store_record()?)
+}
+
 /// Sets the size, and the modification and change times.
 pub fn truncate_file(
     transaction: &mut dyn Transaction,

@@ -357,6 +357,10 @@ impl Leader {
             old_inode = self.read_applied_rows(move |view| namespace::get_inode(view, file)).await.ok();
         }
         let changes_permissions = request.changes.mode.is_some() || old_inode.is_some();
+        let truncate_batch = match truncating_client {
+            Some(_) => Box::pin(self.stop_other_writers(file, request.id)).await?,
+            None => None,
+        };
         let committed: Attributes = self.commit_change(Change::SetAttributes(request)).await?;
         if changes_permissions {
             self.controller.notify_permissions_changed(file);
@@ -371,6 +375,7 @@ impl Leader {
         let start_time = self.runtime.get_boot_time();
         self.controller.wait_until_in_effect(file).await?;
         self.barrier_pauses.record_barrier(file, start_time, self.runtime.get_boot_time());
+        drop(truncate_batch);
         if let Some(client) = truncating_client {
             self.recall_truncated_file(file, client).await?;
         }

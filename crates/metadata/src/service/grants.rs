@@ -38,7 +38,7 @@ impl Leader {
             table.check_session(session)?;
             Ok::<_, MetadataError>(table.locks.begin_grant(file, mode)?)
         })?;
-        let result = self.controller.get_layout(&request).await;
+        let result = self.get_gated_layout(&request).await;
         let mut update_number = 0;
         let mut grant = self.with_sessions(|table| {
             let result = result.and_then(|grant| {

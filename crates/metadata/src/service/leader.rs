@@ -26,6 +26,7 @@ use super::point_reads::PointReads;
 use super::quotas::Quotas;
 use super::removed_files::RemovedFiles;
 use super::shared_sizes::SharedSizes;
+use super::truncate_gates::TruncateGates;
 use crate::failure::{Failure, Result};
 use crate::session::{LockWaiters, ReportTable, SessionTable};
 use crate::state::tables::{INODES, OPEN_FILES, RETAINED_FILES, SESSIONS};
@@ -55,6 +56,7 @@ pub(super) struct Leader {
     pub snapshots: Snapshots,
     pub removed_files: Mutex<RemovedFiles>,
     pub shared_sizes: SharedSizes,
+    pub truncate_gates: TruncateGates,
     point_reads: PointReads,
     proposal_credits: Arc<CreditPool>,
     pub reports: Mutex<ReportTable>,
@@ -178,6 +180,7 @@ impl Leader {
             full_deadlock_search: Default::default(),
             barrier_pauses,
             shared_sizes: SharedSizes::default(),
+            truncate_gates: TruncateGates::default(),
             point_reads: PointReads::default(),
             reports: Mutex::default(),
             leases,

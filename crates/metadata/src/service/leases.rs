@@ -90,7 +90,7 @@ impl Conflicts {
             | Change::DeleteOrphans(_)
             | Change::RetainFiles(_)
             | Change::ReleaseFiles(_)
-            | Change::SweepRetentions
+            | Change::SweepRetentions | Change::UpdateOpenFiles(_) | Change::AdvanceSweepTimer(_) | Change::FenceWriters(_)
             | Change::EndLockWait(_)
             | Change::RecordServerCredential(..)
             | Change::SweepClients { .. } => return None,

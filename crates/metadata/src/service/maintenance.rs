@@ -55,6 +55,7 @@ impl Leader {
             try_join_all(files.into_iter().map(|file| self.wake_lock_waiters(file))).await?;
             self.leases.table.lock().remove_expired_entries(now);
             self.barrier_pauses.remove_expired_holds(now);
+            self.truncate_gates.remove_unused_gates();
             self.snapshots.remove_expired_snapshots(now);
             let sessions = self.with_sessions(|table| table.advance_time(now));
             self.log_expired_sessions(&sessions).await?;

@@ -25,6 +25,7 @@ mod retentions;
 mod server_credentials;
 mod sessions;
 mod shared_sizes;
+mod truncate_gates;
 
 use std::pin::pin;
 use std::sync::Arc;

@@ -168,6 +168,12 @@ impl LayoutLockIndex {
         (active_count <= limit).then(|| sessions.take(active_count).collect())
     }
 
+    /// Includes idle writers and grants in progress.
+    pub(super) fn list_writable_holders(&self, file: FileId) -> impl Iterator<Item = Holder> {
+        let locks = self.files.get(&file).into_iter().flat_map(|state| &state.locks);
+        locks.filter(|(_, lock)| lock.mode == AccessMode::ReadWrite).map(|(&holder, _)| holder)
+    }
+
     pub fn get_oldest_generation(&self, file: FileId) -> Option<Generation> {
         self.files.get(&file)?.locks.values().map(|lock| lock.generation).min()
     }

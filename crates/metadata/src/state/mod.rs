@@ -104,6 +104,7 @@ pub(crate) enum Change {
     UpdateOpenFiles(Vec<open_files::OpenFileUpdate>),
     /// Adds to the time since the last sweep, and returns whether the next one is due.
     AdvanceSweepTimer(Duration),
+    FenceWriters(FileId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,6 +165,7 @@ impl Change {
             | Self::RetainFiles(_)
             | Self::ReleaseFiles(_)
             | Self::SweepRetentions
+            | Self::FenceWriters(_)
             | Self::UpdateOpenFiles(_)
             | Self::AdvanceSweepTimer(_)
             | Self::RecordServerCredential(..)
@@ -299,6 +301,9 @@ fn apply_change(
         }
         Change::AdvanceSweepTimer(step) => {
             encode_response(retentions::advance_sweep_timer(transaction, step))
+        }
+        Change::FenceWriters(file) => {
+            encode_response(stripefs_controller_state::fence_writers(transaction, file))
         }
         Change::EndLockWait(_) => Ok(encode_value(&LockOutcome::Refused(FileError::WouldBlock)).into()),
         Change::RecordServerCredential(server, name) => {

@@ -79,7 +79,7 @@ fn a_retention_expires_a_day_after_its_session() {
     apply_change(Change::RetainFiles(retentions::RetainFiles {
         session,
         files: vec![FileId(7)],
-        is_shared: false,
+        has_unknown_locks: false,
     }));
     apply_change(Change::SweepRetentions);
     apply_change(Change::EndSession(session));

@@ -485,6 +485,8 @@ async fn a_burst_of_opens_retains_closed_files_only_until_it_has_ended() {
         sleep(2 * SESSION_TIMEOUT).await;
         for index in [0, 198, 199] {
             fixture.unlink_file(ROOT, &index.to_string()).await;
+        }
+        for index in [0, 198, 199] {
             let is_deleted = is_deleted_soon(&fixture, locks[index].file).await;
             assert_eq!(is_deleted, has_ended && index < 199, "index={index} has_ended={has_ended}");
         }

@@ -54,7 +54,7 @@ fn describe_response<C: Call<Response: Debug, Error: Debug>>(_: C, reply: &Frame
 pub(super) fn describe_reply(server: Host, request: &Frame, reply: &Frame) -> String {
     let response = match server {
         Host::Metadata(_) => match request.clone().decode() {
-            Ok(MetadataRequest::Layout(LayoutRequest::GetLayout(call))) => describe_response(call, reply),
+            Ok(MetadataRequest::Layout(LayoutRequest::RenewLayout(call))) => describe_response(call, reply),
             Ok(MetadataRequest::Server(ServerRequest::JoinCluster(call))) => describe_response(call, reply),
             Ok(MetadataRequest::Session(SessionRequest::RenewSession(call))) => {
                 describe_response(call, reply)

@@ -1,9 +1,8 @@
 //! The renewal protocol, which keeps a session's layout locks consistent with its client's.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use stripefs_layout::{BootTime, FileId, Generation, SessionId};
+use stripefs_layout::{BootTime, ClientId, FileId, Generation, SessionId};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{
     FileError, LayoutLock, LayoutLockUpdate, MetadataError, RenewSession, Renewal, RenewalId,
@@ -174,6 +173,14 @@ impl SessionTable {
         writers
             .iter()
             .all(|id| self.sessions.get_mut(id).is_some_and(|session| session.request_update(file).is_ok()))
+    }
+
+    /// Returns whether a client other than `client` may have a capability to write `file`.
+    pub fn may_have_other_writer(&self, file: FileId, client: ClientId) -> bool {
+        let is_own = |holder| matches!(holder, Holder::Session(id) if self.sessions.get(&id).is_some_and(|session| session.client == client));
+        !self.is_recovered()
+            || self.locks.is_retained(file)
+            || !self.locks.list_writable_holders(file).all(is_own)
     }
 
     /// Records a grant that is about to be sent. It never weakens a lock, because it may be lost. Returns the result of
