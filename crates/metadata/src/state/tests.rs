@@ -155,6 +155,50 @@ fn a_lock_request_does_not_read_the_unrelated_locks_of_its_file() {
     }
 }
 
+/// Counts the rows of `earlier` that each scan of `current` passes, as a log-structured store passes their tombstones.
+struct TombstoneCounter {
+    current: MemoryView,
+    earlier: MemoryView,
+    passed_count: AtomicUsize,
+}
+
+impl View for TombstoneCounter {
+    fn get_value(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.current.get_value(key)
+    }
+
+    fn scan_range(
+        &self,
+        range: std::ops::Range<&[u8]>,
+        limit: usize,
+    ) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
+        let rows = self.current.scan_range(range.clone(), limit)?;
+        let end = rows.get(limit - 1).map_or(range.end, |(key, _)| key);
+        self.passed_count.fetch_add(self.earlier.scan_range(range.start..end, usize::MAX)?.len(), Relaxed);
+        Ok(rows)
+    }
+}
+
+#[test]
+fn a_lock_request_does_not_scan_the_distant_locks_that_its_owner_has_released() {
+    let (mut view, session) = open_first_session();
+    let build_lock =
+        |kind, range| FileLock { session, owner: 1, pid: 1, family: LockFamily::Fcntl, kind, range };
+    for index in 0..500 {
+        assert!(request_lock(&mut view, index, build_lock(LockKind::Exclusive, 10 * index..10 * index + 1)));
+    }
+    let earlier = view.clone();
+    assert!(request_lock(&mut view, 500, build_lock(LockKind::Unlock, 1..u64::MAX)));
+    let view = TombstoneCounter { current: view, earlier, passed_count: AtomicUsize::new(0) };
+    let lock = build_lock(LockKind::Exclusive, 10..11);
+    assert!(
+        lock_index::list_owned_locks(&view, FileId::ROOT, &lock, 10..11).is_ok_and(|locks| locks.is_empty())
+    );
+    assert!(lock_index::list_conflicts(&view, FileId::ROOT, &lock, 1).is_ok_and(|locks| locks.is_empty()));
+    let passed_count = view.passed_count.into_inner();
+    assert!((1..10).contains(&passed_count), "passed_count={passed_count}");
+}
+
 #[test]
 fn a_refused_lock_request_does_not_rewrite_the_locks_of_its_owner() {
     let (mut view, session) = open_first_session();
