@@ -15,5 +15,4 @@ version, and an index and watermark without `stripefs-target`, count as corrupti
 
 **Cost.** None.
 
-**Not covered.** After a crash, a flip of the one header bit that selects redb's commit slot opens the previous checkpoint. The engine
-cannot tell this from an interrupted commit, so the disk then has an older state.
+The bit that selects the commit slot after a crash has [its own entry](bug-previous_checkpoint_loses_writes.md).

@@ -34,6 +34,21 @@ pub(super) fn is_transient_error(error: &io::Error) -> bool {
     )
 }
 
+/// Fails if the disk reads neither of two sectors that every target has.
+pub(super) fn read_probe_sectors(directory: &dyn Directory) -> io::Result<()> {
+    let read_sector = |name, offset| match directory.read_direct(name, offset, 1, &mut Vec::new()) {
+        // These errors do not come from the disk. The first means that the file system has no direct I/O.
+        Err(error)
+            if matches!(Errno::from_io_error(&error), Some(Errno::INVAL | Errno::NOENT))
+                || is_transient_error(&error) =>
+        {
+            Ok(())
+        }
+        result => result,
+    };
+    read_sector(SUPERBLOCK_NAME, 0).or_else(|_| read_sector(INDEX_NAME, locate_page(0)))
+}
+
 #[derive(Default)]
 pub(super) struct DamageLog {
     /// The time of the last failed read of each (segment, page index).
@@ -51,19 +66,9 @@ impl DamageLog {
         self.is_disk_unreadable.load(Ordering::Relaxed)
     }
 
-    /// Fails if the disk reads neither of two sectors that every target has. Its other read errors then prove no damage.
+    /// Fails if the whole disk is unreadable. Its other read errors then prove no damage.
     pub fn probe_disk(&self, directory: &dyn Directory) -> io::Result<()> {
-        let read_sector = |name, offset| match directory.read_direct(name, offset, 1, &mut Vec::new()) {
-            // These errors do not come from the disk. The first means that the file system has no direct I/O.
-            Err(error)
-                if matches!(Errno::from_io_error(&error), Some(Errno::INVAL | Errno::NOENT))
-                    || is_transient_error(&error) =>
-            {
-                Ok(())
-            }
-            result => result,
-        };
-        let result = read_sector(SUPERBLOCK_NAME, 0).or_else(|_| read_sector(INDEX_NAME, locate_page(0)));
+        let result = read_probe_sectors(directory);
         match (&result, self.is_disk_unreadable.swap(result.is_err(), Ordering::Relaxed)) {
             (Err(error), false) => {
                 tracing::error!(%error, "a disk fails all reads; its target counts as stalled")

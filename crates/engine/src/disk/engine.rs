@@ -117,7 +117,7 @@ impl Engine {
     pub fn recover_state(directory: Arc<dyn Directory>, options: &DiskOptions) -> Result<Self, OpenError> {
         let monitor = Arc::<CallMonitor>::default();
         let directory: Arc<dyn Directory> =
-            Arc::new(Monitored { inner: directory, monitor: monitor.clone() });
+            Arc::new(Monitored { inner: directory, monitor: monitor.clone(), probed_directory: None });
         let disk = load_disk_id(&*directory)?;
         let index = Index::open_in_directory(&*directory)?;
         let checkpoint = index.get_snapshot().checkpoint;
@@ -196,6 +196,9 @@ impl Engine {
         self.pool = SegmentPool::new(self.directory.clone(), totals.position.segment);
         self.durable_counter = AtomicU64::new(totals.counter);
         self.write_checkpoint()?;
+        // The bit that selects one of the index's two commits has no checksum, and only the new nonce finds later batches.
+        self.ledger.get_mut().changes.first_change_time = Some(Instant::now());
+        self.write_checkpoint()?;
         self.space.get_mut().log_bytes = self.index.get_snapshot().checkpoint.log_bytes;
         self.refresh_file_system_usage()
     }
@@ -215,6 +218,7 @@ impl Engine {
         operation().map_err(|error| {
             let failure = self.failure.get_or_init(|| {
                 tracing::error!(disk = self.disk, %error, "the target has failed");
+                self.monitor.waits_for_disk.store(false, Ordering::Relaxed);
                 Arc::new(error)
             });
             StoreError::Failed(failure.clone())

@@ -149,6 +149,7 @@ impl DiskStore {
 
     fn start_log(engine: Engine) -> io::Result<Self> {
         engine.monitor.reserved_file.waits_for_space.store(true, Ordering::Relaxed);
+        engine.monitor.waits_for_disk.store(true, Ordering::Relaxed);
         let mut store =
             Self { engine: Arc::new(engine), maintenance_threads: Vec::new(), log_threads: Vec::new() };
         store.maintenance_threads.push(spawn_thread("disk-erase", &store.engine, Engine::run_erasure_reads)?);
@@ -187,6 +188,7 @@ impl Drop for DiskStore {
             log_threads.iter().any(|handle| handle.thread().id() == thread::current().id());
         let stop_engine = move || {
             engine.monitor.reserved_file.waits_for_space.store(false, Ordering::Relaxed);
+            engine.monitor.waits_for_disk.store(false, Ordering::Relaxed);
             // Compaction waits for the log, so it stops first. A thread that panicked has reported it.
             engine.checkpoint_signal.request_stop();
             engine.reclamation_signal.request_stop();

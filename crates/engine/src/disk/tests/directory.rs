@@ -97,3 +97,18 @@ fn no_flipped_bit_in_the_header_of_the_index_causes_a_panic() {
         }
     }
 }
+
+#[test]
+fn the_previous_checkpoint_finds_the_batches_after_a_restart() {
+    let (disk, store) = corruption::create_store(0);
+    drop(store);
+    let store = open_without_maintenance(&disk).unwrap();
+    write_range(&store, REPLICA, 1, 0..100);
+    let disk = disk.copy_disk();
+    let (file, flags_offset) = (disk.open_directory().open_file("index").unwrap().unwrap(), 8192 + 9);
+    file.write_bytes(flags_offset, &[file.read_bytes(flags_offset, 1).unwrap()[0] ^ 1]).unwrap();
+
+    let store = open_without_maintenance(&disk).unwrap();
+    store.commit_entries(REPLICA, Sequence(1));
+    assert_eq!(store.read_range(REPLICA, 0..100).unwrap().data, create_payload(1, 100));
+}

@@ -154,6 +154,7 @@ pub struct DiskState {
     pub events: Option<Vec<Event>>,
     pub fails_writes: bool,
     pub fails_reads: bool,
+    pub is_uncached: bool,
     /// Writes get `ENOSPC`, until a file is shortened.
     pub is_full: bool,
     pub fails_flushes: bool,
@@ -300,7 +301,8 @@ impl File for SimulatedFile {
     fn write_slices(&self, offset: u64, slices: &mut [IoSlice<'_>]) -> io::Result<()> {
         let bytes = slices.iter().map(|slice| &**slice).collect::<Vec<_>>().concat();
         let mut state = self.disk.lock_state();
-        if state.fails_writes {
+        // The kernel reads a page before it changes a part of it.
+        if state.fails_writes || (state.fails_reads && state.is_uncached && bytes.len() < SECTOR_BYTES) {
             return Err(Errno::IO.into());
         } else if state.is_full {
             return Err(Errno::NOSPC.into());

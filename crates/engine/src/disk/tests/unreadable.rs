@@ -196,3 +196,30 @@ fn a_start_does_not_take_an_unreadable_batch_for_a_torn_one() {
     assert_eq!(store.read_range(REPLICA, 0..RECORD_BYTES).unwrap().size, RECORD_BYTES);
     assert_eq!(list_corrupt_ranges(&store, RECORD_BYTES), []);
 }
+
+#[test]
+fn the_index_and_the_watermark_wait_for_a_disk_that_fails_all_reads() {
+    for is_write in [false, true] {
+        let (disk, store) = create_store(1);
+        reclaim_all_space(&store);
+        drop(store);
+        let store = open_without_maintenance(&disk).unwrap();
+        let index = store.engine.directory.open_file("index").unwrap().unwrap();
+        if is_write {
+            store.get_replica_info(REPLICA).unwrap();
+            disk.lock_state().is_uncached = true;
+        }
+        disk.lock_state().fails_reads = true;
+        thread::scope(|scope| {
+            let call = scope.spawn(|| match is_write {
+                true => write_range(&store, REPLICA, 2, RECORD_BYTES..2 * RECORD_BYTES),
+                false => drop(index.read_bytes(0, 1).unwrap()),
+            });
+            wait_until("the call stalls or ends", || {
+                store.get_health() != DiskHealth::Healthy || call.is_finished()
+            });
+            disk.lock_state().fails_reads = false;
+        });
+        assert_eq!(list_corrupt_ranges(&store, RECORD_BYTES), []);
+    }
+}
