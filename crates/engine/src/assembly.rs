@@ -237,6 +237,7 @@ pub(crate) fn collect_mapped_ranges<D: Data + Clone>(
             range: run.range,
             sequence: run.sequence,
             is_tombstone: run.data.is_none(),
+            is_fill: run.is_fill,
         });
     }
     Ok((ranges, range_end))

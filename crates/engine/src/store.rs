@@ -73,6 +73,7 @@ pub struct MappedRange {
     pub range: Range<u64>,
     pub sequence: Sequence,
     pub is_tombstone: bool,
+    pub is_fill: bool,
     pub reference: Option<ReferenceSlice>,
 }
 

@@ -189,6 +189,16 @@ impl CommittedPrefix {
     pub fn contains(&self, version: Version) -> bool {
         version.sequence <= self.last && self.epoch_starts.get_epoch(version.sequence) == Some(version.epoch)
     }
+
+    /// Returns whether the two have different versions at one sequence. That takes an epoch that has continued from a
+    /// rolled-back disk.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        let last = self.last.min(other.last);
+        self.epoch_starts
+            .get_epoch(last)
+            .zip(other.epoch_starts.get_epoch(last))
+            .is_some_and(|(own, other)| own != other)
+    }
 }
 
 /// The attributes that an object contributes to its file's.

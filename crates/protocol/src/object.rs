@@ -37,7 +37,8 @@ pub enum DiskTrust {
     Full,
     /// Its server has restarted, and a rollback to after its last heartbeat would have gone unnoticed.
     Unproven {
-        /// No write was acknowledged after this generation began, so a history that has it is whole.
+        /// No write was acknowledged after this generation began, so a history that has it lacks at most
+        /// fills and generation changes, which are repeated.
         sufficient_generation: Option<Generation>,
         /// The rollback that it reports did not affect this epoch.
         is_epoch_retained: bool,

@@ -48,7 +48,7 @@ pub(crate) enum Selection {
     Waiting,
     /// One activation per member of the write set, in its order.
     Selected(Vec<Activation>),
-    /// A replica has commits that the newest history lacks, so a later epoch exists.
+    /// The saved history has commits that the newest one lacks, so a later epoch exists.
     Superseded,
 }
 
@@ -216,7 +216,7 @@ impl Fencing {
         })
     }
 
-    pub fn select_history(&self) -> Selection {
+    pub fn select_history(&mut self) -> Selection {
         let ObjectConfiguration { epoch, write_set, prior_write_sets, .. } = &self.configuration;
         let members: Option<Vec<_>> =
             self.list_participants(write_set).map(Participant::get_summary).collect();
@@ -233,7 +233,16 @@ impl Fencing {
         let selected = self.find_undamaged_history(newest, committed.sequence).unwrap_or(newest);
         let history =
             CommittedPrefix { last: selected.position.last, epoch_starts: selected.epoch_starts.clone() };
-        if !summaries().all(|summary| includes_commits(&history, &summary.committed, &summary.epoch_starts)) {
+        let has_diverged =
+            |summary: &ReplicaSummary| !includes_commits(&history, &summary.committed, &summary.epoch_starts);
+        // An epoch has continued from a rolled-back disk without this replica, which so is no copy of the object any more.
+        // Or a later epoch exists, and then this one commits nothing and its reports are void.
+        if let Some(index) =
+            self.participants.iter().position(|known| known.get_summary().is_some_and(has_diverged))
+        {
+            self.participants[index].answer = Some(Err(Refusal::Missing));
+            return self.select_history();
+        } else if self.saved_history.as_deref().is_some_and(has_diverged) {
             return Selection::Superseded;
         }
         let create_activation = |member: &ReplicaSummary| {

@@ -313,7 +313,7 @@ impl<T> Replica<T> {
     }
 
     fn advance_role(&mut self) {
-        if let Role::Fencing(fencing) = &self.role {
+        if let Role::Fencing(fencing) = &mut self.role {
             match fencing.select_history() {
                 Selection::Waiting => {}
                 Selection::Selected(activations) => self.activate_epoch(activations),

@@ -13,6 +13,7 @@ use stripefs_protocol::storage::{CatchUp, CatchUpStatus, CopyPriority, Fetch, Fe
 
 use super::VersionBands;
 use super::fetch::{count_data_bytes, fetch_extents, import_extents};
+use super::obsolete_versions::cover_obsolete_versions;
 use super::ranges::PendingRanges;
 use crate::target::Target;
 
@@ -175,6 +176,10 @@ pub(crate) async fn run_catch_up(target: Arc<Target>, call: CatchUp) -> Result<C
     // The import also makes a replica that this call created durable, and thus visible in the store.
     if call.create.is_some() && pass_bytes == 0 {
         import_extents(&target, replica, Vec::new(), VersionSet::default(), None).await?;
+    }
+    // A later pass would find the same sources empty again.
+    if has_finished_pass && pass_bytes == 0 && call.is_repair && !call.sources.is_empty() {
+        cover_obsolete_versions(&target, replica).await?;
     }
     let info = target.read_store(move |store| store.get_replica_info(replica)).await;
     Ok(CatchUpStatus {

@@ -136,7 +136,7 @@ fn read_response(
 /// Calls the source, and verifies what it returns.
 pub(crate) async fn fetch_extents(target: &Target, mut fetch: Fetch) -> Result<FetchResponse, StorageError> {
     let flow = limit_fetch(target, &mut fetch);
-    let source = fetch.source;
+    let (source, committed) = (fetch.source, fetch.committed.clone());
     let lane = if fetch.priority == CopyPriority::Blocking {
         Lane::Data(source.replica.0)
     } else {
@@ -147,6 +147,9 @@ pub(crate) async fn fetch_extents(target: &Target, mut fetch: Fetch) -> Result<F
             CallError::Rpc(_) => StorageError::MemberUnreachable(source),
             CallError::Service(error) => error,
         })?;
+    if response.committed.conflicts_with(&committed) {
+        return Err(StorageError::MissingReplica(source.replica));
+    }
     verify_extents(&response.extents)?;
     let size = count_data_bytes(&response.extents);
     target.node.link.wait_for_transfer(Direction::Receive, flow, size).await;

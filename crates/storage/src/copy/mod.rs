@@ -6,6 +6,7 @@ mod catch_up;
 mod fetch;
 mod forward;
 mod log_order;
+mod obsolete_versions;
 mod ranges;
 
 pub(crate) use catch_up::{CatchUpProgress, run_catch_up};

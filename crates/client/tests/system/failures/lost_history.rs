@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stripefs_client::*;
+use stripefs_engine::MemoryStore;
 use stripefs_protocol::metadata::{ReplicaReport, ServerState, SetServerState};
 
 use crate::fixture::*;
@@ -71,4 +72,28 @@ async fn the_unfilled_bytes_of_a_lost_frozen_object_give_an_error() {
         file.write_at(0, create_data(2, 40 * UNIT)).await.unwrap();
         assert_eq!(read_runs(&file).await, [(2, 40 * UNIT)]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_is_complete_once_all_of_its_lost_bytes_are_overwritten() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, 2 * UNIT)).await.unwrap();
+    sleep_seconds(1).await;
+    let replicas = get_replicas(&client, &file).await;
+    cluster.stop_server(replicas[0].location.address);
+    file.write_at(0, create_data(2, 1)).await.unwrap();
+    destroy_servers(&cluster, &client, &replicas).await;
+
+    for (offset, length, expected_count) in [(0, 2 * UNIT - 1, 1), (2 * UNIT - 1, 1, 0)] {
+        file.write_at(offset, create_data(3, length)).await.unwrap();
+        sleep_seconds(60).await;
+        let status = client.get_administration().get_status().await.unwrap().data;
+        assert_eq!(
+            (status.damaged_file_count, status.degraded_object_count),
+            (expected_count, expected_count)
+        );
+    }
+    assert_eq!(read_runs(&file).await, [(3, 2 * UNIT)]);
 }
