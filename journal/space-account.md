@@ -29,8 +29,7 @@ drained server was a last resort like a draining one. An open file's record has 
 - **ENOSPC from allocation whenever targets look full.** In 8 of 200 simulated fills, a new file failed right after a
   deletion. Allocation now retries for two heartbeats after one.
 
-## Open
+## Later changes
 
-One placement of six 13.75 MiB objects on four 64 MiB targets gave an overwrite `ENOSPC` after a server's loss; 28 other
-placements at the same 86% did not. The survivors had to be packed exactly, and failover places one object at a time,
-before it knows the size of an open file. Solving the assignment for all objects would need their sizes in advance.
+The `bug-*.md` files on the headroom describe how the admission of copies became one check, and
+[bug-K16_replacements_do_not_fit.md](bug-K16_replacements_do_not_fit.md) what remains open.

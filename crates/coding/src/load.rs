@@ -17,6 +17,7 @@ use stripefs_protocol::metadata::Speed;
 use stripefs_runtime::Runtime;
 
 use crate::ShardClient;
+use crate::writer::MIN_DATA_COUNT;
 
 /// An older report says nothing about a queue, and must not keep a target from being tried.
 const REPORT_LIFETIME: Duration = Duration::from_millis(500);
@@ -32,7 +33,11 @@ pub(crate) const SPEED_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const FULL_DURATION: Duration = Duration::from_millis(500);
 /// Within this time, a full target has freed the fragments of the codewords that were overwritten.
 pub(crate) const FREE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A target's shortage of space ends once it has not counted as full for this long.
+const SHORTAGE_MEMORY: Duration = Duration::from_secs(5);
 const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
+/// With this many times the free space of a full target, another one is not about to be full too.
+const AMPLE_SPACE_FACTOR: u64 = 16;
 /// Hedges add at most one byte in this many.
 const BYTES_PER_HEDGED_BYTE: u64 = 25;
 const MAX_HEDGE_CREDIT_BYTES: u64 = 64 << 20;
@@ -85,6 +90,10 @@ struct TargetLoad {
     full_end: BootTime,
     /// The first refusal for lack of space since the last stored fragment.
     full_start: Option<BootTime>,
+    /// The first refusal of the last shortage, which stored fragments do not end.
+    shortage_start: Option<BootTime>,
+    /// As of `report_time`.
+    available_bytes: u64,
 }
 
 impl TargetLoad {
@@ -185,6 +194,8 @@ impl LoadTable {
     pub fn record_no_space(&mut self, target: TargetId, now: BootTime) {
         self.last_full_end = now + FULL_DURATION;
         let load = self.targets.entry(target).or_default();
+        load.shortage_start.take_if(|_| now >= load.full_end + SHORTAGE_MEMORY);
+        load.shortage_start.get_or_insert(now);
         load.full_end = self.last_full_end;
         load.full_start.get_or_insert(now);
     }
@@ -193,9 +204,22 @@ impl LoadTable {
     pub fn awaits_frees(&self, groups: &[CodingGroup], now: BootTime) -> bool {
         let awaits_frees = |group: &CodingGroup| {
             let loads = group.shards.iter().filter_map(|route| self.targets.get(&route.location.target));
-            let mut full = loads.filter(|load| now < load.full_end);
+            let mut full = loads.clone().filter(|load| now < load.full_end);
+            // Small targets stay full beside large ones. A wait for each of their frees would stall the writer, although
+            // the large ones can take a narrower codeword.
+            let ample_bytes = full
+                .clone()
+                .map(|load| load.available_bytes)
+                .max()
+                .unwrap_or(0)
+                .saturating_mul(AMPLE_SPACE_FACTOR);
+            let has_alternative = loads.filter(|load| load.available_bytes > ample_bytes).count()
+                >= MIN_DATA_COUNT + usize::from(group.geometry.parity_count);
+            let get_start = |load: &TargetLoad| {
+                if has_alternative || group.spans_pools { load.shortage_start } else { load.full_start }
+            };
             group.shards.len() - full.clone().count() < group.geometry.get_fragment_count()
-                && full.any(|load| load.full_start.is_some_and(|start| now - start < FREE_TIMEOUT))
+                && full.any(|load| get_start(load).is_some_and(|start| now - start < FREE_TIMEOUT))
         };
         now < self.last_full_end && groups.iter().filter(|group| !group.is_frozen).any(awaits_frees)
     }
@@ -208,7 +232,7 @@ impl LoadTable {
 
     pub fn record_report(&mut self, target: TargetId, report: ShardLoad, now: BootTime) {
         let load = self.targets.entry(target).or_default();
-        load.full_start = None;
+        (load.full_start, load.available_bytes) = (None, report.available_bytes);
         (load.foreign_bytes, load.report_time) =
             (report.queued_bytes.saturating_sub(load.count_pending_bytes()), now);
     }

@@ -111,6 +111,7 @@ impl Fixture {
             shards: (index * shard_count..(index + 1) * shard_count).map(create_route).collect(),
             min_fragment_length: FRAGMENT_LENGTH as u32,
             is_frozen: false,
+            spans_pools: false,
         };
         let network = Arc::<Network>::default();
         let client = ShardClient::new(Runtime::new(VirtualEnvironment::new()), network.clone());

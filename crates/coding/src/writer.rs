@@ -25,7 +25,7 @@ use crate::{MAX_HEDGE_DELAY, ShardAccess, ShardClient};
 /// A write stays inline after this many codewords have failed.
 const MAX_FAILED_CODEWORD_COUNT: usize = 2;
 /// With one data fragment, a code would store as much as whole copies do.
-const MIN_DATA_COUNT: usize = 2;
+pub(crate) const MIN_DATA_COUNT: usize = 2;
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One piece of a write, encoded for one object. It keeps its fragments, because a fence can void those that
@@ -259,7 +259,7 @@ impl ShardClient {
                 running.push((index, route));
                 let key =
                     FragmentKey { object: codeword.object, codeword: codeword.id, index: index as u8, stamp };
-                let put = self.put_fragment(access, route, key, codeword.fragments[index].clone());
+                let put = self.put_fragment(access, (group, route), key, codeword.fragments[index].clone());
                 calls.push(async move { (index, route.shard, put.await) });
             }
             let stored_count = codeword.placements.iter().flatten().count();
@@ -352,7 +352,7 @@ impl ShardClient {
     fn put_fragment(
         &self,
         access: ShardAccess,
-        route: &ShardRoute,
+        (group, route): (&CodingGroup, &ShardRoute),
         key: FragmentKey,
         data: Payload,
     ) -> impl Future<Output = Result<(), CallError<StorageError>>> + use<'_> {
@@ -363,6 +363,7 @@ impl ShardClient {
             capability: access.capability,
             priority: access.priority,
             is_overwrite: access.is_overwrite,
+            spans_pools: group.spans_pools,
             key,
             data,
         };

@@ -74,6 +74,10 @@ pub struct Controller {
     pub(crate) migration_end: Notify,
     /// Held while one page of a target is checked for orphans.
     pub(crate) orphan_check_lock: tokio::sync::Mutex<()>,
+    /// Held from the admission of a higher copy count until its replicas have their reservations.
+    pub(crate) copy_count_lock: tokio::sync::Mutex<()>,
+    /// Why a repair last found no destination, and when.
+    pub(crate) repair_blocker: Mutex<Option<(String, BootTime)>>,
     /// A copy of the stored row, so that a heartbeat reads no disk.
     pub(crate) tier: Mutex<Option<TierRecord>>,
     /// The last error of a request to the tier, and the period in which requests have failed.
@@ -140,6 +144,8 @@ impl Controller {
             queue_change: Notify::new(),
             migration_end: Notify::new(),
             orphan_check_lock: Default::default(),
+            copy_count_lock: Default::default(),
+            repair_blocker: Mutex::default(),
             tier: Mutex::new(tier),
             tier_outage: Mutex::default(),
             manifest_updates: Default::default(),

@@ -44,7 +44,7 @@ pub fn choose_read_source(
     cluster.is_available(backup.target).then(|| cluster.get_location(backup))
 }
 
-pub fn describe_group(cluster: &ClusterMap, group: &GroupRecord) -> CodingGroup {
+pub fn describe_group(cluster: &ClusterMap, record: &FileRecord, group: &GroupRecord) -> CodingGroup {
     let locate = |ShardLocation { replica, target }| ReplicaLocation {
         replica,
         target,
@@ -66,14 +66,19 @@ pub fn describe_group(cluster: &ClusterMap, group: &GroupRecord) -> CodingGroup 
             is_lost: shard.list_locations().all(|location| cluster.is_lost(location.target)),
         }
     };
+    let primaries = record.list_current_objects().map(|object| object.get_primary().target);
+    let mut targets = primaries.chain(group.shards.iter().map(|shard| shard.location.target));
+    let first_target = targets.next().filter(|_| cluster.pools.len() > 1);
     CodingGroup {
         geometry: group.geometry,
         shards: group.shards.iter().map(describe_shard).collect(),
         min_fragment_length: cluster.coding.min_fragment_length,
         is_frozen: group.is_frozen,
+        spans_pools: first_target
+            .is_some_and(|first| targets.any(|other| !cluster.is_same_pool(first, other))),
     }
 }
 
 pub fn describe_groups(cluster: &ClusterMap, record: &FileRecord) -> Vec<CodingGroup> {
-    record.striping.groups.iter().map(|group| describe_group(cluster, group)).collect()
+    record.striping.groups.iter().map(|group| describe_group(cluster, record, group)).collect()
 }

@@ -14,6 +14,7 @@ use super::placement::{Candidates, Load};
 use crate::cluster::ClusterMap;
 use crate::groups::{choose_geometry, needs_groups, plan_groups};
 use crate::hash::hash_pair;
+use crate::object_sizes::ObjectSizes;
 use crate::space::Reservations;
 
 /// A greedy choice of backups can leave the last object without an unused server, so several are tried.
@@ -139,6 +140,26 @@ fn plan_write_sets(
         choose_write_sets(&candidates, record, component_index, min_copies, seed)
     };
     plan(false, false).or_else(|_| plan(true, false)).or_else(|_| plan(true, true))
+}
+
+/// Returns whether the targets that are up can give each current object `added_count` more copies, without the headroom.
+pub fn can_add_copies(cluster: &ClusterMap, record: &FileRecord, added_count: u8) -> bool {
+    let (placement, mut load) = (record.get_placement(), Load::default());
+    record.list_current_objects().all(|object| {
+        let required_bytes = ObjectSizes::default().get_required_bytes(record, object);
+        let candidates =
+            Candidates::new(cluster, &placement, required_bytes, false).include_slow_targets(true);
+        let mut peers = Vec::from_iter(object.list_copies().map(|copy| copy.target));
+        (0..added_count).all(|_| {
+            let target = candidates.choose_target(&peers, object.id.0, |target| {
+                (load.has_free_space(cluster, target, required_bytes)
+                    && load.has_spare_bytes(cluster, target, required_bytes))
+                .then_some(())
+            });
+            peers.extend(target);
+            target.inspect(|&target| load.reserve_space(target, required_bytes)).is_some()
+        })
+    })
 }
 
 pub fn has_draining_target(cluster: &ClusterMap, components: &[(u16, Vec<Vec<TargetId>>)]) -> bool {

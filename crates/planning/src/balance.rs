@@ -77,7 +77,18 @@ pub fn plan_balance(cluster: &ClusterMap, request: &PlanRebalance) -> Vec<Target
 /// Plans to move data off the targets that are filling up, as far as the others of their pool have space.
 pub fn plan_low_space_rebalance(cluster: &ClusterMap) -> Vec<TargetPlan> {
     let mut plans = Vec::new();
-    for targets in list_pools(cluster).into_values() {
+    for mut targets in list_pools(cluster).into_values() {
+        // A failover takes a replacement even if its object fits nowhere. Other replicas must then leave that target.
+        let is_overcommitted = |&(target, _): &(TargetId, _)| {
+            let space = cluster.get_space(target);
+            space.reservation.unwritten_bytes
+                > space.usage.available_bytes.saturating_add(space.reservation.releasable_bytes)
+        };
+        if targets.iter().any(is_overcommitted) {
+            for (target, usage) in &mut targets {
+                usage.available_bytes = cluster.get_space(*target).get_unreserved_bytes();
+            }
+        }
         let sum_usage = |get_bytes: fn(&TargetUsage) -> u64| {
             targets.iter().fold(0, |sum: u64, (_, usage)| sum.saturating_add(get_bytes(usage)))
         };

@@ -1,7 +1,49 @@
 //! Converts a pool's bytes on targets to the file data that they hold.
 
+use stripefs_controller_state::record::compute_coded_size;
 use stripefs_controller_state::record::rebalance::scale_bytes;
 use stripefs_layout::{DEFAULT_COPY_COUNT, Geometry};
+
+/// A repack stores its file twice, so a rebuild by repacks leaves one part in this many free.
+const REPACK_SPACE_DIVISOR: u64 = 16;
+
+fn sum_bytes(sizes: &[u64]) -> u64 {
+    sizes.iter().copied().fold(0, u64::saturating_add)
+}
+
+/// Returns the bytes that fit in failure domains of the descending `sizes`, in units with equal parts in `width` of them.
+fn count_fillable_bytes(sizes: &[u64], width: usize) -> u64 {
+    // The largest domains hold one part each, and the others share the remaining parts.
+    let limits = (0..width).map(|large_count| {
+        let small_bytes = sum_bytes(sizes.get(large_count..).unwrap_or_default());
+        scale_bytes(small_bytes, width as u64, (width - large_count) as u64)
+    });
+    limits.min().unwrap_or(0)
+}
+
+/// The default code of a pool with all of its failure domains, and the code of those files after the loss of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RebuildCodes {
+    pub original: Geometry,
+    pub rebuilt: Geometry,
+}
+
+/// Returns the stored bytes that the other failure domains can hold after the loss of the largest. `sizes` descend, and
+/// are at least two.
+pub fn compute_pool_limit(sizes: &[u64], codes: Option<RebuildCodes>) -> u64 {
+    // A further domain, however small, must not lower what the two largest offer without it.
+    let uncoded_limit = sum_bytes(&sizes[1..]).max(sizes[1].saturating_mul(2));
+    let Some(RebuildCodes { original, rebuilt }) = codes else { return uncoded_limit };
+    let mut rebuilt_bytes = count_fillable_bytes(&sizes[1..], rebuilt.get_fragment_count());
+    if rebuilt != original {
+        rebuilt_bytes -= rebuilt_bytes / REPACK_SPACE_DIVISOR;
+    }
+    let data_bytes = PoolCoding::new(Some(rebuilt), Vec::new()).convert_capacity(rebuilt_bytes);
+    // Nor must it lower what the pool offers with whole copies, by giving it a code.
+    let coding = PoolCoding::new(Some(original), sizes.to_vec());
+    let min_limit = coding.count_stored_bytes(uncoded_limit / u64::from(coding.get_copy_count()));
+    compute_coded_size(original, data_bytes).max(min_limit).min(uncoded_limit)
+}
 
 /// How a pool stores new files that request nothing else.
 #[derive(Clone, Copy, Debug, Default)]
@@ -14,14 +56,9 @@ pub struct PoolCoding {
 impl PoolCoding {
     /// `domain_bytes` has the free bytes of each failure domain.
     pub fn new(geometry: Option<Geometry>, mut domain_bytes: Vec<u64>) -> Self {
-        let shard_count = geometry.map_or(0, Geometry::get_shard_count);
         domain_bytes.sort_by(|first, second| second.cmp(first));
-        // The largest domains hold one shard each, and the others share the remaining shards.
-        let limits = (0..shard_count).map(|large_count| {
-            let small_bytes = domain_bytes.iter().skip(large_count).copied().fold(0, u64::saturating_add);
-            scale_bytes(small_bytes, shard_count as u64, (shard_count - large_count) as u64)
-        });
-        Self { geometry, codable_bytes: limits.min().unwrap_or(0) }
+        let shard_count = geometry.map_or(0, Geometry::get_shard_count);
+        Self { geometry, codable_bytes: count_fillable_bytes(&domain_bytes, shard_count) }
     }
 
     pub fn get_copy_count(&self) -> u8 {
@@ -38,6 +75,13 @@ impl PoolCoding {
         }
     }
 
+    /// The inverse of [`Self::convert_free_bytes`].
+    fn count_stored_bytes(&self, data_bytes: u64) -> u64 {
+        let coded_bytes = data_bytes.min(self.convert_capacity(self.codable_bytes));
+        let shard_bytes = self.geometry.map_or(0, |geometry| compute_coded_size(geometry, coded_bytes));
+        shard_bytes.saturating_add((data_bytes - coded_bytes).saturating_mul(self.get_copy_count().into()))
+    }
+
     /// Returns the data of large writes that fits in `free_bytes` of the pool.
     pub fn convert_free_bytes(&self, free_bytes: u64) -> u64 {
         let coded_bytes = free_bytes.min(self.codable_bytes);
@@ -48,6 +92,21 @@ impl PoolCoding {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_limit_fits_in_the_remaining_domains_with_the_code_of_the_rebuild() {
+        let compute_limit = |sizes: &[u64], data_count| {
+            let original = Geometry { data_count: 4, parity_count: 1 };
+            compute_pool_limit(
+                sizes,
+                Some(RebuildCodes { original, rebuilt: Geometry { data_count, ..original } }),
+            )
+        };
+        assert_eq!(compute_limit(&[100; 7], 4), 600);
+        assert_eq!(compute_limit(&[100; 6], 3), 438);
+        assert_eq!(compute_limit(&[300, 300, 100, 100, 100, 100, 100, 100], 4), 750);
+        assert_eq!(compute_limit(&[1000, 1000, 4, 4, 4, 4], 3), 1985, "as much data as in two copies");
+    }
 
     #[test]
     fn space_in_too_few_domains_is_offered_at_the_copy_count() {

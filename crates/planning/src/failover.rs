@@ -269,7 +269,14 @@ impl FailoverPlanner<'_> {
             let displaces_destination = object
                 .list_destinations()
                 .any(|destination| cluster.get_domain(destination.target) == cluster.get_domain(target));
-            let penalty = (list_residents().count(), displaces_destination, load.get_counts(cluster, target));
+            let takes_headroom =
+                cluster.pools.len() > 1 && !load.has_spare_bytes(cluster, target, required_bytes);
+            let penalty = (
+                list_residents().count(),
+                displaces_destination,
+                takes_headroom,
+                load.get_counts(cluster, target),
+            );
             (!is_excluded
                 && (!peers.is_empty() || is_write_set_lost(cluster, object, failures))
                 && self.is_compatible(target, peers, link_memory_ticks))

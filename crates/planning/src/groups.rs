@@ -7,6 +7,7 @@ use stripefs_controller_state::record::{FileRecord, compute_coded_size};
 use stripefs_layout::{Coding, Geometry, KIB, MIB, Placement, Striping, TargetId};
 use stripefs_protocol::coding::GroupThreshold;
 
+use crate::capacity::RebuildCodes;
 use crate::cluster::{ClusterMap, Spread};
 use crate::hash::hash_pair;
 use crate::placement::{Candidates, Load};
@@ -42,6 +43,11 @@ impl CodingPolicy {
     /// A file has one group while its large writes end within this many bytes.
     fn get_single_group_length(&self) -> u64 {
         self.inline_length.saturating_mul(SINGLE_GROUP_LENGTH_FACTOR)
+    }
+
+    pub fn choose_rebuild_codes(&self, spread: Spread) -> Option<RebuildCodes> {
+        let original = self.choose_default_geometry(spread)?;
+        Some(RebuildCodes { original, rebuilt: narrow_geometry(original, spread.domain_count - 1)? })
     }
 
     /// Returns the code of a new file without a requested one, or `None` for whole copies.

@@ -112,8 +112,7 @@ pub fn plan_moves(
                     && !is_misplaced(cluster, intent, target);
                 let has_free_space = load.has_free_space(cluster, target, required_bytes)
                     && (cluster.is_same_pool(source.target, target)
-                        || incoming_bytes.saturating_add(required_bytes)
-                            <= cluster.get_pool(target).space.spare_bytes);
+                        || cluster.has_spare_bytes(target, incoming_bytes.saturating_add(required_bytes)));
                 if is_suitable && !has_free_space && cluster.expects_release(target) {
                     awaits_space.set(true);
                 }

@@ -8,6 +8,8 @@ use stripefs_controller_state::record::{
 };
 use stripefs_layout::ObjectId;
 
+use crate::space::Reservations;
+
 /// What replicas have reported. A file's record has only totals, which are from its last seal.
 #[derive(Clone, Debug, Default)]
 pub struct ObjectSizes {
@@ -61,6 +63,19 @@ impl ObjectSizes {
             let filled_bytes = self.coded_bytes.get(&object.id).copied().unwrap_or(0);
             self.estimate_sizes(record, object).coded_bytes - filled_bytes
         })
+    }
+
+    /// Returns what a restripe of the file releases.
+    pub fn compute_release(&self, record: &FileRecord) -> Reservations {
+        let mut release = Reservations::default();
+        for object in &record.objects {
+            let required_bytes = self.get_required_bytes(record, object);
+            object.list_copies().for_each(|copy| release.add_releasable_bytes(copy.target, required_bytes));
+        }
+        for (group, shard) in record.list_live_shards() {
+            release.add_releasable_bytes(shard.location.target, self.get_shard_bytes(record, group, shard));
+        }
+        release
     }
 
     fn estimate_sizes(&self, record: &FileRecord, object: &ObjectRecord) -> DataSizes {

@@ -64,6 +64,16 @@ impl Load {
         cluster.get_space(target).has_free_space(required_bytes.saturating_add(planned_bytes))
     }
 
+    /// Like [`Self::has_free_space`], for the spare bytes of the target's pool.
+    pub fn has_spare_bytes(&self, cluster: &ClusterMap, target: TargetId, required_bytes: u64) -> bool {
+        let planned =
+            self.planned.list_unwritten_bytes().filter(|&(other, _)| cluster.is_same_pool(other, target));
+        cluster.has_spare_bytes(
+            target,
+            planned.map(|(_, bytes)| bytes).fold(required_bytes, u64::saturating_add),
+        )
+    }
+
     /// Returns the count of the target's server, and of the target.
     pub fn get_counts(&self, cluster: &ClusterMap, target: TargetId) -> (u32, u32) {
         let server_count = self.servers.get(&cluster.get_server_id(target));

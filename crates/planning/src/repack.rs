@@ -1,14 +1,21 @@
 //! Decides whether rewriting a file in order frees enough space.
 
-use stripefs_controller_state::record::{FileRecord, compute_coded_size};
+use stripefs_controller_state::record::{
+    FileRecord, MigrationIntent, MigrationKind, RepackCause, compute_coded_size,
+};
+use stripefs_layout::Placement;
 
 use crate::cluster::ClusterMap;
 use crate::groups::{choose_geometry, needs_groups};
+use crate::object_sizes::ObjectSizes;
+use crate::restripe::plan_restripe;
 
 /// A file is repacked at once if it stores more than this many times its expected bytes.
 const MAX_GARBAGE_FACTOR: u64 = 2;
 /// An old file is repacked if it stores this much more than its large codewords would.
 const MAX_EXCESS_PERCENT: u64 = 10;
+/// In a nearly full pool, overwrites may leave a file larger than its large codewords by one part in this many.
+const EXPANSION_DIVISOR: u64 = 32;
 
 /// Returns the bytes on all disks of the file's shards, and of `inline_bytes` in its replicas.
 fn count_disk_bytes(record: &FileRecord, inline_bytes: u64) -> (u64, u64) {
@@ -34,6 +41,16 @@ pub fn has_excess_garbage(
     let garbage_bytes = shard_bytes.saturating_sub(live_shard_bytes);
     let expected_bytes = live_shard_bytes.saturating_add(replica_bytes);
     garbage_bytes >= min_saved_bytes && garbage_bytes > expected_bytes.saturating_mul(MAX_GARBAGE_FACTOR - 1)
+}
+
+/// Like [`has_excess_garbage`], for a file whose overwrites would otherwise keep a part of the headroom.
+pub fn has_excess_expansion(record: &FileRecord, (data_bytes, coded_bytes): (u64, u64)) -> bool {
+    let (shard_bytes, replica_bytes) = count_disk_bytes(record, data_bytes.saturating_sub(coded_bytes));
+    record.striping.geometry.is_some_and(|geometry| {
+        let packed_bytes = compute_coded_size(geometry, data_bytes);
+        shard_bytes.saturating_add(replica_bytes).saturating_sub(packed_bytes)
+            > packed_bytes / EXPANSION_DIVISOR
+    })
 }
 
 /// Returns whether an idle, sealed file would take much less space in large codewords, with no less protection.
@@ -70,4 +87,23 @@ pub fn is_loosely_packed(cluster: &ClusterMap, record: &FileRecord, min_saved_by
         && record.striping.geometry.is_none_or(|current| current.parity_count <= geometry.parity_count)
         && disk_bytes.saturating_sub(packed_bytes)
             > min_saved_bytes.max(packed_bytes / 100 * MAX_EXCESS_PERCENT)
+}
+
+/// Returns whether a sealed file has shards in a nearly full pool, and its repack fits now.
+pub fn can_relieve_pool(cluster: &ClusterMap, record: &FileRecord, min_copies: u8) -> bool {
+    let mut targets = record.list_shards().map(|(_, shard)| shard.location.target);
+    let kind = MigrationKind::Repack { cause: RepackCause::Age, placement: Placement::default() };
+    let (intent, sizes) = (MigrationIntent::new(kind, None), (record.size, record.stored_bytes));
+    // What the last fill has left would otherwise be repacked at every scan.
+    !record.striping.is_packed
+        && targets.any(|target| cluster.get_pool(target).space.is_near_limit())
+        && plan_restripe(
+            cluster,
+            (record, &ObjectSizes::default()),
+            &intent,
+            sizes,
+            min_copies,
+            record.revision,
+        )
+        .is_ok()
 }

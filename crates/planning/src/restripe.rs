@@ -1,18 +1,21 @@
 //! Places the new objects and groups of a restripe or a restore.
 
+use std::borrow::Cow;
+
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::command::shard::{GroupPlan, ShardChange};
 use stripefs_controller_state::record::rebalance::scale_bytes;
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, compute_coded_size};
-use stripefs_layout::{Component, Layout, Striping, TargetId, Timestamp};
+use stripefs_layout::{Component, Geometry, Layout, Striping, TargetId, Timestamp};
 use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::storage::CopyPriority;
 
 use crate::allocation::{has_draining_target, plan_filled_component};
-use crate::cluster::ClusterMap;
+use crate::cluster::{ClusterMap, HeadroomUse};
 use crate::groups::{choose_geometry, choose_replacement_geometry, get_group_threshold, plan_groups};
 use crate::hash::hash_pair;
 use crate::move_plan::is_misplaced;
+use crate::object_sizes::ObjectSizes;
 use crate::space::Reservations;
 
 /// A component's index, and the write set of each of its objects.
@@ -31,6 +34,7 @@ pub struct FillPlan {
     pub components: Vec<ComponentPlan>,
     pub groups: GroupPlan,
     pub reservations: Reservations,
+    pub headroom_use: HeadroomUse,
     /// The data would be coded, but too few failure domains are up for a group.
     lacks_groups: bool,
 }
@@ -41,6 +45,10 @@ impl FillPlan {
         self.groups.geometry.map(|_| FileChange::Shards(ShardChange::Allocate(self.groups.clone())))
     }
 
+    fn count_min_copies(&self) -> Option<usize> {
+        self.components.iter().flat_map(|(_, write_sets)| write_sets).map(Vec::len).min()
+    }
+
     pub fn list_targets(&self) -> impl Iterator<Item = TargetId> + '_ {
         let write_sets = self.components.iter().flat_map(|(_, write_sets)| write_sets);
         write_sets.chain(&self.groups.groups).flatten().copied()
@@ -48,10 +56,40 @@ impl FillPlan {
 }
 
 /// Places the first `size` bytes of a file with `striping`, of which `stored_bytes` are data. `replaced` is the
-/// file before its restripe.
+/// file before its restripe. A file without a pool avoids those in which its part does not fit, if the others suffice.
 pub fn plan_fill(
     cluster: &ClusterMap,
-    (striping, replaced): (&Striping, Option<&FileRecord>),
+    (striping, replaced): (&Striping, Option<(&FileRecord, &ObjectSizes)>),
+    sizes: (u64, u64),
+    min_copies: u8,
+    seed: u64,
+) -> Result<FillPlan, MetadataError> {
+    let create_plan =
+        |cluster: &ClusterMap| place_fill(cluster, (striping, replaced), sizes, min_copies, seed);
+    let find_shortage =
+        |plan: &FillPlan| cluster.find_pool_shortage(&plan.reservations, HeadroomUse::Forbidden);
+    let plan = create_plan(cluster)?;
+    let (mut shortage, mut remaining) = (find_shortage(&plan), Cow::Borrowed(cluster));
+    for _ in 1..cluster.pools.len() {
+        let Some(target) = shortage.filter(|_| striping.placement.pool.is_none()) else { break };
+        remaining.to_mut().exclude_pool(target);
+        let is_equivalent = |other: &FillPlan| {
+            !other.lacks_groups
+                && other.count_min_copies() >= plan.count_min_copies()
+                && !has_draining_target(cluster, &other.components)
+        };
+        let Some(other) = create_plan(&remaining).ok().filter(is_equivalent) else { break };
+        shortage = find_shortage(&other);
+        if shortage.is_none() {
+            return Ok(other);
+        }
+    }
+    Ok(plan)
+}
+
+fn place_fill(
+    cluster: &ClusterMap,
+    (striping, replaced): (&Striping, Option<(&FileRecord, &ObjectSizes)>),
     (size, stored_bytes): (u64, u64),
     min_copies: u8,
     seed: u64,
@@ -60,8 +98,9 @@ pub fn plan_fill(
     if size == 0 {
         return Ok(plan);
     }
+    plan.reservations = replaced.map(|(record, sizes)| sizes.compute_release(record)).unwrap_or_default();
     plan.groups.geometry = match replaced {
-        Some(replaced) => choose_replacement_geometry(cluster, replaced, striping),
+        Some((replaced, _)) => choose_replacement_geometry(cluster, replaced, striping),
         None => choose_geometry(cluster, striping.get_coding(), &striping.placement, false),
     };
     record.set_geometry(plan.groups.geometry);
@@ -82,7 +121,14 @@ pub fn plan_fill(
         plan.lacks_groups = plan.groups.groups.is_empty();
     }
     let targets = plan.groups.groups.concat();
-    let coded_size = plan.groups.geometry.map_or(0, |geometry| compute_coded_size(geometry, coded_bytes));
+    // A codeword lies within one stripe unit, so a short unit gives it fewer data fragments.
+    let count_fragment_bytes = |component: &Component| {
+        let geometry = plan.groups.geometry.filter(|_| is_coded(component))?;
+        let max_count = component.stripe_size / u64::from(cluster.coding.min_fragment_length.max(1));
+        let data_count = max_count.min(geometry.data_count.into()) as u8;
+        Some(compute_coded_size(Geometry { data_count, ..geometry }, count_data_bytes(component)))
+    };
+    let coded_size = components.iter().filter_map(count_fragment_bytes).fold(0, u64::saturating_add);
     targets
         .iter()
         .for_each(|&target| plan.reservations.add_unwritten_bytes(target, coded_size / targets.len() as u64));
@@ -106,7 +152,7 @@ pub fn plan_fill(
 /// A restripe cannot be undone after its swap, so it must fit on the chosen targets beside all other reservations.
 pub fn plan_restripe(
     cluster: &ClusterMap,
-    record: &FileRecord,
+    (record, object_sizes): (&FileRecord, &ObjectSizes),
     intent: &MigrationIntent,
     sizes: (u64, u64),
     min_copies: u8,
@@ -115,18 +161,29 @@ pub fn plan_restripe(
     use RestripeBlocker::{Abort, AwaitsSpace};
     let striping =
         intent.change_striping(&record.get_striping()).map_err(|error| Abort(error.to_string()))?;
+    let refuse_placement = |reason| {
+        let awaits_release = |&target: &TargetId| {
+            cluster.is_available(target)
+                && !cluster.get_space(target).has_free_space(0)
+                && cluster.reservations.get_reservation(target).releasable_bytes > 0
+        };
+        if cluster.ring.iter().any(awaits_release) { AwaitsSpace } else { Abort(reason) }
+    };
     // An emptied file keeps its first component, whose labels tell a restore of the metadata that it is empty.
     let sizes = if record.objects.is_empty() { (0, 0) } else { (sizes.0.max(1), sizes.1) };
-    let plan = plan_fill(cluster, (&striping, Some(record)), sizes, min_copies, seed)
-        .map_err(|error| Abort(format!("the new objects cannot be placed: {error}")))?;
+    let mut plan = plan_fill(cluster, (&striping, Some((record, object_sizes))), sizes, min_copies, seed)
+        .map_err(|error| refuse_placement(format!("the new objects cannot be placed: {error}")))?;
+    if intent.is_urgent_repack() {
+        plan.headroom_use = HeadroomUse::OwnPools;
+    }
     let planned = &plan.reservations;
     // A drain or a repair must proceed, if only with whole copies.
     if let Some(geometry) =
         plan.groups.geometry.filter(|_| plan.lacks_groups && intent.get_priority() != CopyPriority::Drain)
     {
         let domain_count = geometry.get_fragment_count();
-        return Err(Abort(format!(
-            "code {geometry} needs {domain_count} failure domains that are up and active"
+        return Err(refuse_placement(format!(
+            "code {geometry} needs {domain_count} failure domains that are up and active, and have space"
         )));
     } else if has_draining_target(cluster, &plan.components) {
         return Err(Abort("the new objects cannot be placed: too few storage servers are active".into()));
@@ -145,15 +202,9 @@ pub fn plan_restripe(
             return Err(if cluster.expects_release(target) { AwaitsSpace } else { Abort(reason) });
         }
     }
-    // Only the pool that the file leaves gets its space back, so another one must not give its headroom.
-    let mut incoming = Reservations::default();
-    for (target, required_bytes) in planned.list_unwritten_bytes() {
-        if !record.objects.iter().any(|object| cluster.is_same_pool(object.get_primary().target, target)) {
-            incoming.add_unwritten_bytes(target, required_bytes);
-        }
-    }
-    if !cluster.has_spare_bytes(&incoming) {
-        return Err(Abort("the new objects do not fit in their pool".into()));
+    if let Some(target) = cluster.find_pool_shortage(planned, plan.headroom_use) {
+        let reason = "the new objects do not fit in their pool without its headroom";
+        return Err(if cluster.expects_release(target) { AwaitsSpace } else { Abort(reason.into()) });
     }
     Ok((striping, plan))
 }

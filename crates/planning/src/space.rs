@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use stripefs_layout::{DEFAULT_COPY_COUNT, GIB, MIB, TargetId};
 use stripefs_protocol::metadata::TargetUsage;
 
+use crate::capacity::{RebuildCodes, compute_pool_limit};
+
 /// A target with less space gets no new replicas.
 const MIN_AVAILABLE_BYTES: u64 = MIB;
 const MAX_COPY_MARGIN_BYTES: u64 = GIB;
@@ -33,6 +35,10 @@ impl Reservations {
 
     pub fn get_reservation(&self, target: TargetId) -> Reservation {
         self.0.get(&target).copied().unwrap_or_default()
+    }
+
+    pub fn list_reservations(&self) -> impl Iterator<Item = (TargetId, Reservation)> {
+        self.0.iter().map(|(&target, &reservation)| (target, reservation))
     }
 
     /// Returns each target that has unwritten bytes, with their count.
@@ -126,8 +132,8 @@ pub struct PoolSpace {
     pub capacity_bytes: u64,
     /// Kept free, so that the other failure domains can take over the data of the largest one.
     pub headroom_bytes: u64,
-    /// What files may still add before they reach the headroom.
-    pub spare_bytes: u64,
+    /// What is stored once the running copies have ended.
+    demand_bytes: u64,
     /// The unreserved bytes of the targets that take data, with the headroom.
     pub unreserved_bytes: u64,
     pub releasable_bytes: u64,
@@ -138,9 +144,9 @@ pub struct PoolSpace {
 }
 
 impl PoolSpace {
-    pub fn new<'a>(members: impl IntoIterator<Item = PoolMember<'a>>) -> Self {
+    pub fn new<'a>(members: impl IntoIterator<Item = PoolMember<'a>>, codes: Option<RebuildCodes>) -> Self {
         let add_bytes = |sum: &mut u64, bytes: u64| *sum = sum.saturating_add(bytes);
-        let (mut pool, mut domains, mut demand_bytes) = (Self::default(), BTreeMap::<_, u64>::new(), 0);
+        let (mut pool, mut domains) = (Self::default(), BTreeMap::<_, u64>::new());
         let mut domains_with_free_space = BTreeSet::new();
         for PoolMember { domain, space, takes_data, needed_bytes } in members {
             let TargetSpace { usage, reservation } = space;
@@ -153,7 +159,7 @@ impl PoolSpace {
             let releasable_bytes = reservation.releasable_bytes.min(needed_bytes);
             add_bytes(&mut pool.releasable_bytes, releasable_bytes);
             add_bytes(
-                &mut demand_bytes,
+                &mut pool.demand_bytes,
                 (needed_bytes - releasable_bytes).saturating_add(reservation.unwritten_bytes),
             );
             if takes_data {
@@ -165,37 +171,55 @@ impl PoolSpace {
         let mut sizes: Vec<_> = domains.into_values().collect();
         sizes.sort_by(|first, second| second.cmp(first));
         if sizes.len() >= MIN_HEADROOM_DOMAIN_COUNT {
-            // A further domain, however small, must not lower what the two largest offer without it.
-            pool.headroom_bytes = sizes[0].min(pool.limit_bytes.saturating_sub(sizes[1].saturating_mul(2)));
+            pool.headroom_bytes = pool.limit_bytes.saturating_sub(compute_pool_limit(&sizes, codes));
         }
         pool.limit_bytes -= pool.headroom_bytes;
-        pool.spare_bytes = pool.limit_bytes.saturating_sub(demand_bytes);
         pool
+    }
+
+    /// Returns what files may still add before they reach the headroom.
+    pub fn get_spare_bytes(&self) -> u64 {
+        self.limit_bytes.saturating_sub(self.demand_bytes)
+    }
+
+    pub(crate) fn change_demand(&mut self, added_bytes: u64, removed_bytes: u64) {
+        self.demand_bytes = self.demand_bytes.saturating_add(added_bytes).saturating_sub(removed_bytes);
     }
 
     /// Returns whether only the headroom is left.
     pub fn is_at_limit(&self) -> bool {
-        self.headroom_bytes > 0 && self.spare_bytes == 0
+        self.headroom_bytes > 0 && self.get_spare_bytes() == 0
     }
 
     /// Returns whether less than 5% remain below the headroom, which no single target's usage shows.
     pub fn is_near_limit(&self) -> bool {
-        self.headroom_bytes > 0 && self.spare_bytes < self.limit_bytes / 20
+        self.headroom_bytes > 0 && self.get_spare_bytes() < self.limit_bytes / 20
     }
 
     /// Returns what new files can use now.
     pub fn get_available_bytes(&self) -> u64 {
-        if self.lacks_space { 0 } else { self.spare_bytes.min(self.unreserved_bytes) }
+        if self.lacks_space { 0 } else { self.get_spare_bytes().min(self.unreserved_bytes) }
     }
 
-    /// Returns what the primaries of one target may add until its next heartbeat, with every copy counted.
+    /// Returns what writes may add to the pool in one round of heartbeats, with every copy counted.
     ///
     /// The spare bytes lag one round behind, and a quarter is the largest share that does not overshoot then. The
     /// lower bound keeps the last rounds from throttling writers, and lets the pool exceed its limit by about 3%.
-    pub fn get_growth_budget(&self) -> Option<u64> {
+    pub fn get_round_budget(&self) -> Option<u64> {
         let round_bytes =
-            if self.is_at_limit() { 0 } else { (self.spare_bytes / 4).max(self.limit_bytes / 64) };
-        (self.headroom_bytes > 0).then(|| round_bytes / self.target_count.max(1))
+            if self.is_at_limit() { 0 } else { (self.get_spare_bytes() / 4).max(self.limit_bytes / 64) };
+        (self.headroom_bytes > 0).then_some(round_bytes)
+    }
+
+    /// Returns one target's share of [`Self::get_round_budget`].
+    pub fn get_growth_budget(&self) -> Option<u64> {
+        Some(self.get_round_budget()? / self.target_count.max(1))
+    }
+
+    /// Returns what one target's overwrites may add in a round beyond its growth budget. Overwrites so
+    /// cannot take the free space faster than a repack, which needs some of it, can begin.
+    pub fn get_expansion_budget(&self) -> Option<u64> {
+        (self.headroom_bytes > 0).then(|| self.unreserved_bytes / 32 / self.target_count.max(1))
     }
 }
 
@@ -218,8 +242,8 @@ mod tests {
     }
 
     fn get_headroom_and_spare(members: Vec<PoolMember>) -> [u64; 2] {
-        let pool = PoolSpace::new(members);
-        [pool.headroom_bytes / GIB, pool.spare_bytes / GIB]
+        let pool = PoolSpace::new(members, None);
+        [pool.headroom_bytes / GIB, pool.get_spare_bytes() / GIB]
     }
 
     #[test]
@@ -253,7 +277,7 @@ mod tests {
             for (member, available_bytes) in members.iter_mut().zip(available_sizes) {
                 member.space.usage.available_bytes = available_bytes;
             }
-            PoolSpace::new(members).get_available_bytes()
+            PoolSpace::new(members, None).get_available_bytes()
         };
         assert_eq!(get_offered_bytes([MIB, MIB / 2, MIB / 2, MIB / 2]), 0);
         assert_eq!(get_offered_bytes([MIB, MIB, MIB / 2, MIB / 2]), 2 * MIB);
@@ -261,11 +285,12 @@ mod tests {
 
     #[test]
     fn the_growth_budget_ends_at_the_headroom() {
-        let get_budget = |targets: &[_]| PoolSpace::new(create_members(targets)).get_growth_budget();
+        let get_budget = |targets: &[_]| PoolSpace::new(create_members(targets), None).get_growth_budget();
         assert_eq!(get_budget(&[[100, 100]; 2]), None);
         assert_eq!(get_budget(&[[100, 35]; 4]), Some(10 * GIB));
         assert_eq!(get_budget(&[[100, 75]; 4]), Some(0));
-        let is_near_limit = |stored| PoolSpace::new(create_members(&[[100, stored]; 4])).is_near_limit();
+        let is_near_limit =
+            |stored| PoolSpace::new(create_members(&[[100, stored]; 4]), None).is_near_limit();
         assert_eq!([71, 72].map(is_near_limit), [false, true]);
     }
 

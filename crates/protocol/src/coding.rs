@@ -115,6 +115,8 @@ pub struct CodingGroup {
     pub min_fragment_length: u32,
     /// Belongs to frozen objects, and takes no new codewords.
     pub is_frozen: bool,
+    /// These shards and the file's primaries are not all in one pool.
+    pub spans_pools: bool,
 }
 
 /// Which writes give a file its groups. Small files never pay for shards.
@@ -141,6 +143,8 @@ pub struct PutFragment {
     pub priority: Option<CopyPriority>,
     /// The writer is probably replacing data. It only affects the pace of a running copy.
     pub is_overwrite: bool,
+    /// From [`CodingGroup::spans_pools`]. The primary's budget may then be that of another pool.
+    pub spans_pools: bool,
     pub key: FragmentKey,
     pub data: Payload,
 }

@@ -13,7 +13,7 @@ use stripefs_protocol::storage::{
     Operation, StatObject, StatResponse, StorageError,
 };
 use stripefs_protocol::timing::WRITE_ATTEMPT_LIFETIME;
-use stripefs_replication::{MutationRequest, Reply, Request, RequestKind};
+use stripefs_replication::{Reply, Request, RequestKind};
 use stripefs_rpc::Responder;
 
 use crate::backing::complete_map;
@@ -21,7 +21,6 @@ use crate::client_read::ClientRead;
 use crate::driver::Driver;
 use crate::holes::list_holes;
 use crate::references::list_references;
-use crate::space::is_overwrite;
 use crate::target::Target;
 use crate::uncommitted::UncommittedState;
 
@@ -109,12 +108,7 @@ pub(crate) fn check_operation(operation: &Operation) -> Result<(), StorageError>
 impl Target {
     /// The capability's signature and mode must have been checked.
     pub(crate) fn submit_request(self: &Arc<Self>, access: ObjectAccess, kind: RequestKind, token: Token) {
-        match kind {
-            RequestKind::Mutate(mutation) if !self.growth_budget.charge_operation(&mutation.operation) => {
-                self.node.runtime.spawn(self.clone().submit_unbudgeted_write(access, mutation, token));
-            }
-            kind => self.pass_to_replica(access, kind, token),
-        }
+        self.pass_to_replica(access, kind, token, false);
     }
 
     /// The capability's signature and mode must have been checked.
@@ -132,34 +126,31 @@ impl Target {
         });
     }
 
-    /// An overwrite needs no budget. The index is read only here, so it costs nothing while the pool has space.
-    async fn submit_unbudgeted_write(
-        self: Arc<Self>,
+    fn pass_to_replica(
+        self: &Arc<Self>,
         access: ObjectAccess,
-        mut mutation: MutationRequest,
+        kind: RequestKind,
         token: Token,
+        is_charged: bool,
     ) {
-        let range = match &mutation.operation {
-            Operation::WriteBack { offset, data, .. } => Some(*offset..offset + data.get_length()),
-            Operation::WriteReference { offset, slice, is_write_back: true } => {
-                Some(*offset..offset + slice.get_length())
-            }
-            operation => operation.get_overwritten_range(),
-        };
-        mutation.exceeds_budget = match range {
-            Some(range) => {
-                let check = self.read_store(move |store| is_overwrite(store, access.replica, range));
-                !check.await.unwrap_or(false)
-            }
-            None => true,
-        };
-        self.pass_to_replica(access, RequestKind::Mutate(mutation), token);
-    }
-
-    fn pass_to_replica(self: &Arc<Self>, access: ObjectAccess, mut kind: RequestKind, token: Token) {
         let target = self.clone();
         self.run_action(access.replica, None, move |driver| match driver {
             Ok(driver) if driver.replica.get_state().identity.file == access.capability.file => {
+                let check = match &kind {
+                    RequestKind::Mutate(mutation) if !is_charged => {
+                        driver.charge_operation(&mutation.operation)
+                    }
+                    _ => None,
+                };
+                let mut kind = match (kind, check) {
+                    (RequestKind::Mutate(mut mutation), Some(check)) => {
+                        return driver.target.node.runtime.spawn(async move {
+                            mutation.exceeds_budget = !check.admit_write().await;
+                            target.pass_to_replica(access, RequestKind::Mutate(mutation), token, true);
+                        });
+                    }
+                    (kind, _) => kind,
+                };
                 if let Continuation::Read(read) = &token.continuation {
                     if read.is_leased {
                         return read.start_leased_read(&target, token.responder);

@@ -112,8 +112,8 @@ pub(crate) async fn send_heartbeats(
             node.seen_metadata.record_membership(membership);
         }
         // Writes continue during an outage of the metadata service, up to each target's own limit.
-        let budget_bytes = result.as_ref().ok().and_then(|response| response.growth_budget_bytes);
-        targets.iter().for_each(|target| target.growth_budget.set_budget(budget_bytes));
+        let budgets = result.as_ref().map(|response| response.budgets.clone()).unwrap_or_default();
+        targets.iter().for_each(|target| target.budgets.set_budgets(budgets.clone()));
         if let Some(tier) = result.ok().and_then(|response| response.tier) {
             node.archive.update_configuration(tier);
         }

@@ -40,6 +40,7 @@ pub(crate) struct Driver {
     pub label: FileLabel,
     /// Until then, replies report that shared codewords were overwritten.
     pub overwrite_report_end: BootTime,
+    pub next_expansion_report: BootTime,
     /// The file data that has become durable since the replica was loaded.
     pub written_bytes: u64,
     pub target: Arc<Target>,
@@ -81,6 +82,7 @@ impl Driver {
             groups: Vec::new(),
             label: FileLabel::default(),
             overwrite_report_end: BootTime::default(),
+            next_expansion_report: BootTime::default(),
             written_bytes: 0,
             target,
             records: RecordQueue::default(),

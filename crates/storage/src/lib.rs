@@ -32,6 +32,7 @@ mod stall;
 mod target;
 mod traffic;
 mod uncommitted;
+mod write_admission;
 
 pub use completions::batch_completions;
 pub use options::{PageLeaseDefect, StorageOptions};

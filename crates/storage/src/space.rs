@@ -1,79 +1,53 @@
 //! A target's part of the space account: the growth that the controller allows, and the space that repairs hold.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefs_engine::{Store, StoreError};
 use stripefs_layout::{BootTime, ReplicaId};
-use stripefs_protocol::history::Data;
-use stripefs_protocol::storage::Operation;
+use stripefs_protocol::metadata::SpaceBudgets;
+use stripefs_protocol::object::Member;
 
 /// The controller does not announce the end of a repair that it abandons.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(5);
-const MAPPED_RANGES_PER_PAGE: usize = 256;
 
-/// The file data that the target's primaries may accept until the next heartbeat reply.
-pub(crate) struct GrowthBudget(AtomicU64);
+/// What remains of the budgets of the last heartbeat reply. A charge succeeds unless its budget was exhausted before.
+#[derive(Default)]
+pub(crate) struct TargetBudgets(Mutex<SpaceBudgets>);
 
-impl Default for GrowthBudget {
-    fn default() -> Self {
-        Self(AtomicU64::new(u64::MAX))
-    }
+fn charge_budget(budget_bytes: Option<&mut u64>, length: u64) -> bool {
+    budget_bytes.is_none_or(|bytes| std::mem::replace(bytes, bytes.saturating_sub(length)) > 0)
 }
 
-impl GrowthBudget {
-    /// `None` removes the limit.
-    pub fn set_budget(&self, budget_bytes: Option<u64>) {
-        self.0.store(budget_bytes.unwrap_or(u64::MAX), Relaxed);
+impl TargetBudgets {
+    pub fn set_budgets(&self, budgets: SpaceBudgets) {
+        *self.0.lock() = budgets;
     }
 
     pub fn is_exhausted(&self) -> bool {
-        self.0.load(Relaxed) == 0
+        self.0.lock().growth_bytes == Some(0)
     }
 
-    /// Charges the data of `operation`, and returns false if the budget was exhausted before.
-    pub fn charge_operation(&self, operation: &Operation) -> bool {
-        let length = match operation {
-            Operation::Write { data, .. }
-            | Operation::WriteBack { data, .. }
-            | Operation::Append { data, .. } => data.get_length(),
-            // The budget limits the growth of the pool, which stores the fragments.
-            Operation::WriteReference { slice, .. } => slice.get_length(),
-            // An overflow completes an append that was charged already.
-            _ => return true,
-        };
-        self.charge_bytes(length)
-    }
-
-    pub fn charge_bytes(&self, length: u64) -> bool {
-        let subtract_data = |bytes: u64| (bytes > 0).then(|| bytes.saturating_sub(length));
-        self.0.fetch_update(Relaxed, Relaxed, subtract_data).is_ok()
-    }
-}
-
-/// Returns whether a write of `range` adds no byte to what `replica` stores once it is filled. Reads the disk.
-pub(crate) fn is_overwrite(
-    store: &dyn Store,
-    replica: ReplicaId,
-    mut range: Range<u64>,
-) -> Result<bool, StoreError> {
-    let backed_range = store.get_replica_info(replica)?.attributes.backed_range;
-    if backed_range.start <= range.start && range.end <= backed_range.end {
-        return Ok(true);
-    }
-    while !range.is_empty() {
-        let (runs, end) = store.map_range(replica, range.clone(), MAPPED_RANGES_PER_PAGE)?;
-        let data_runs = runs.iter().filter(|run| !run.is_tombstone);
-        let data_bytes: u64 = data_runs.map(|run| run.range.end - run.range.start).sum();
-        if data_bytes == 0 || data_bytes < end.min(range.end) - range.start {
-            return Ok(false);
+    /// Charges `length` bytes of file data, of which each of `members` stores a copy.
+    pub fn charge_growth(&self, length: u64, members: &[Member]) -> bool {
+        let mut budgets = self.0.lock();
+        let mut is_admitted = charge_budget(budgets.growth_bytes.as_mut(), length);
+        for member in members {
+            let mut pools = budgets.backups.iter_mut();
+            let pool = pools.find(|pool| pool.targets.binary_search(&member.location.target).is_ok());
+            is_admitted &= charge_budget(pool.map(|pool| &mut pool.bytes), length);
         }
-        range.start = end;
+        is_admitted
     }
-    Ok(true)
+
+    pub fn charge_expansion(&self, length: u64) -> bool {
+        charge_budget(self.0.lock().expansion_bytes.as_mut(), length)
+    }
+
+    pub fn charge_fragment(&self, length: u64) -> bool {
+        charge_budget(self.0.lock().fragment_bytes.as_mut(), length)
+    }
 }
 
 /// The bytes that the running repairs of one target have yet to copy. Clients' writes leave them free, because a

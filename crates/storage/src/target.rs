@@ -26,7 +26,7 @@ use crate::node::Node;
 use crate::node_meter::{READ_BACKLOG_THRESHOLD, WRITE_BACKLOG_THRESHOLD};
 use crate::read_queue::ReadQueue;
 use crate::shards::{CorruptFragments, DeadParts, SyncTable};
-use crate::space::{GrowthBudget, RepairReservations};
+use crate::space::{RepairReservations, TargetBudgets};
 use crate::traffic::TrafficCounters;
 
 /// A deleted ID is remembered this long. After that only its epoch is, which makes the controller renew
@@ -83,7 +83,7 @@ pub(crate) struct Target {
     pub write_meter: SpeedMeter,
     pub read_meter: SpeedMeter,
     pub version_indexes: Arc<VersionIndexes>,
-    pub growth_budget: GrowthBudget,
+    pub budgets: TargetBudgets,
     pub repairs: RepairReservations,
     /// Held while the label is written, so that older evidence cannot replace newer evidence.
     pub label_lock: tokio::sync::Mutex<()>,
@@ -116,7 +116,7 @@ impl Target {
             write_meter: SpeedMeter::new(WRITE_BACKLOG_THRESHOLD),
             version_indexes: Arc::default(),
             read_meter: SpeedMeter::new(READ_BACKLOG_THRESHOLD),
-            growth_budget: GrowthBudget::default(),
+            budgets: TargetBudgets::default(),
             repairs: RepairReservations::default(),
             table: RwLock::new(table),
             ticking: Mutex::default(),

@@ -89,6 +89,7 @@ impl ShardTest {
             capability: Some(self.capability),
             priority: None,
             is_overwrite: false,
+            spans_pools: false,
             key,
             data,
         }

@@ -1,4 +1,4 @@
-//! Finds old files that large codewords would make smaller, and queues their repack.
+//! Finds files that large codewords would make smaller, and queues their repack once they are old or their pool is nearly full.
 //!
 //! No index lists them, because a file also qualifies when its pool grows, or when an earlier release has written it.
 
@@ -11,24 +11,36 @@ use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::record::RepackCause;
 use stripefs_controller_state::record::tables::FILES;
 use stripefs_layout::FileId;
-use stripefs_planning::repack::is_loosely_packed;
+use stripefs_planning::repack::{can_relieve_pool, is_loosely_packed};
 use stripefs_protocol::metadata::MetadataError;
 
 use super::{PAGE_SIZE, log_failure};
 use crate::Controller;
 
 const SCANS_PER_REPACK_AGE: u32 = 4;
+const FULL_POOL_SCAN_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A queued file gets no read lease, and an administrator's migration waits behind it.
 const MAX_QUEUED_MIGRATION_COUNT: u64 = 16;
 
 pub async fn repack_old_files(controller: Arc<Controller>) {
+    let (runtime, interval) = (&controller.runtime, controller.options.repack_age / SCANS_PER_REPACK_AGE);
+    let mut last_scan = runtime.get_boot_time()..runtime.get_boot_time();
     loop {
-        controller
-            .runtime
-            .sleep((controller.options.repack_age / SCANS_PER_REPACK_AGE).max(POLL_INTERVAL))
-            .await;
-        log_failure("find files to repack", scan_files(&controller).await);
+        runtime.sleep(interval.clamp(POLL_INTERVAL, FULL_POOL_SCAN_INTERVAL)).await;
+        let start_time = runtime.get_boot_time();
+        let is_any_pool_nearly_full =
+            controller.cluster.read().pools.values().any(|pool| pool.space.is_near_limit());
+        // A pool can stay nearly full for months, so those scans run for a tenth of the time at most.
+        let pause = if is_any_pool_nearly_full {
+            interval.min(9 * (last_scan.end - last_scan.start))
+        } else {
+            interval
+        };
+        if start_time - last_scan.end >= pause {
+            log_failure("find files to repack", scan_files(&controller).await);
+            last_scan = start_time..runtime.get_boot_time();
+        }
     }
 }
 
@@ -41,9 +53,11 @@ async fn scan_files(controller: &Arc<Controller>) -> Result<(), MetadataError> {
             let mut rows = FILES.scan_rows(view, &(), cursor.as_ref(), PAGE_SIZE)?;
             let last_file = rows.last().map(|(file, _)| *file);
             rows.retain(|(_, record)| {
-                now.duration_since(record.change_time.into())
-                    .is_ok_and(|age| age >= reader.options.repack_age)
-                    && is_loosely_packed(&reader.cluster.read(), record, reader.options.min_repack_bytes)
+                let (cluster, options) = (reader.cluster.read(), &reader.options);
+                let is_old =
+                    now.duration_since(record.change_time.into()).is_ok_and(|age| age >= options.repack_age);
+                is_loosely_packed(&cluster, record, options.min_repack_bytes)
+                    && (is_old || can_relieve_pool(&cluster, record, options.min_copies))
             });
             Ok((Vec::from_iter(rows.into_iter().map(|(file, record)| (file, record.revision))), last_file))
         });

@@ -37,7 +37,16 @@ impl Reconciler {
     /// A move back copies only the fragments that were written meanwhile, so it ends sooner than the move itself.
     pub(super) fn unblock_repair(&mut self, step: &mut Step, seed: u64) {
         let (cluster, record) = (step.cluster, step.record);
-        let is_repack_queued = self.plan_narrower_groups(step, RepackCause::Repair) == Ok(true);
+        let repack = self.plan_narrower_groups(step, RepackCause::Repair);
+        match &repack {
+            Ok(true) => {}
+            Ok(false) => {
+                step.report_repair_blocker("no other failure domain is up and has space for its shard")
+            }
+            Err(_) if record.has_backing_work() => {}
+            Err(reason) => step.report_repair_blocker(reason),
+        }
+        let is_repack_queued = repack == Ok(true);
         if let Some(migration) = record.migration.as_ref().filter(|running| running.swap_generation.is_none())
             && !record.is_aborting()
             && (is_repack_queued || is_unblocked_by_abort(cluster, record, &self.space.sizes, seed))
@@ -63,7 +72,9 @@ impl Reconciler {
         let intent =
             MigrationIntent::new(MigrationKind::Repack { cause, placement: Placement::default() }, None);
         let (sizes, min_copies) = (self.estimate_sizes(record), step.controller.options.min_copies);
-        if let Err(blocker) = plan_restripe(cluster, record, &intent, sizes, min_copies, self.seed) {
+        if let Err(blocker) =
+            plan_restripe(cluster, (record, &self.space.sizes), &intent, sizes, min_copies, self.seed)
+        {
             let reason = match blocker {
                 RestripeBlocker::AwaitsSpace => "that waits for space".into(),
                 RestripeBlocker::Abort(reason) => reason,

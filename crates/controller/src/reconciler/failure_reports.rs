@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stripefs_controller_state::command::object::ObjectChange;
-use stripefs_controller_state::record::{FileRecord, ObjectRecord};
+use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica};
 use stripefs_layout::{BootTime, Epoch, ReplicaId, ServerId, TargetId};
 use stripefs_planning::cluster::{ClusterMap, TICK_INTERVAL};
 use stripefs_planning::failover::{FailoverPlanner, ObjectFailures};
@@ -162,6 +162,11 @@ impl Reconciler {
             Problem::ReplicaCorrupt(replica) => {
                 self.add_failure_report(object, replica, FailureKind::Corrupt, now)
             }
+            Problem::Expansion => {
+                let cluster = self.controller.cluster.read();
+                self.expansion.is_reported |=
+                    object.list_copies().any(|copy| cluster.get_pool(copy.target).space.is_near_limit());
+            }
             _ if report.epoch != object.get_epoch() => {}
             Problem::NotReady => tracker.configure.is_requested = true,
             Problem::EpochTooOld => tracker.reports.needs_epoch = true,
@@ -218,6 +223,16 @@ impl Reconciler {
             if plan.is_none() && is_out_of_space(step, object, tracker) {
                 full_objects.insert(object.id);
             }
+            let is_full = |copy: &Replica| {
+                tracker
+                    .reports
+                    .entries
+                    .iter()
+                    .any(|entry| (entry.replica, entry.kind) == (copy.id, FailureKind::Full))
+            };
+            if plan.is_none() && object.list_copies().any(|copy| !copy.is_complete && is_full(copy)) {
+                step.report_repair_blocker("no other failure domain is up and has space for its object");
+            }
             let reports = &mut tracker.reports;
             if let Some(plan) = plan
                 && step.is_due(reports.backoff.next_attempt)
@@ -236,6 +251,10 @@ impl Reconciler {
     }
 }
 
+fn has_copy_in_full_pool(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
+    object.list_copies().any(|copy| cluster.is_pool_full(copy.target))
+}
+
 /// Returns whether writes to `object`, for which no better write set exists now, would wait for space in vain.
 fn is_out_of_space(step: &Step, object: &ObjectRecord, tracker: &ObjectTracker) -> bool {
     let cluster = step.cluster;
@@ -250,7 +269,7 @@ fn is_out_of_space(step: &Step, object: &ObjectRecord, tracker: &ObjectTracker) 
             }
             // The primary leaves a full pool only after the backup's replacement is complete.
             FailureKind::BudgetExhausted => {
-                cluster.is_pool_full(member.target)
+                has_copy_in_full_pool(cluster, object)
                     && !object
                         .list_copies()
                         .any(|copy| copy.is_replacement && !cluster.is_pool_full(copy.target))
@@ -317,7 +336,7 @@ fn collect_failures(
             FailureKind::Corrupt | FailureKind::Full => failures.full_or_corrupt_replicas.push(replica.id),
             FailureKind::BudgetExhausted => {
                 failures.needs_other_pool =
-                    cluster.is_pool_full(replica.target) && cluster.has_pool_below_limit()
+                    has_copy_in_full_pool(cluster, object) && cluster.has_pool_below_limit()
             }
         }
     }

@@ -8,7 +8,7 @@ use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::migration::restripe::{Restripe, RestripePlan};
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, SealState};
 use stripefs_layout::{BootTime, MigrationId};
-use stripefs_planning::cluster::TICK_INTERVAL;
+use stripefs_planning::cluster::{HeadroomUse, TICK_INTERVAL};
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::restripe::{RestripeBlocker, plan_restripe};
 use stripefs_planning::space::Reservations;
@@ -39,6 +39,7 @@ pub struct RestripeState {
     awaits_space: bool,
     /// What the fill of the last plan needs.
     pub reservations: Reservations,
+    pub headroom_use: HeadroomUse,
 }
 
 impl Reconciler {
@@ -109,7 +110,9 @@ impl Reconciler {
     ) -> Result<bool, RestripeBlocker> {
         let (cluster, record, min_copies) = (step.cluster, step.record, step.controller.options.min_copies);
         let seed = hash_pair(self.seed, id.0);
-        let create_plan = |sizes| plan_restripe(cluster, record, intent, sizes, min_copies, seed);
+        let object_sizes = self.space.sizes.clone();
+        let create_plan =
+            |sizes| plan_restripe(cluster, (record, &object_sizes), intent, sizes, min_copies, seed);
         if intent.get_cause() == MigrationCause::Drain && !step.needs_narrower_groups() {
             return Err(RestripeBlocker::Abort(
                 "the drain was cancelled, or no longer needs a repack".into(),
@@ -183,7 +186,7 @@ impl Reconciler {
             };
             step.changes.push(FileChange::Backing(BackingChange::Restripe(Box::new(restripe))));
             step.changes.extend(group_change);
-            self.restripe.reservations = plan.reservations;
+            (self.restripe.reservations, self.restripe.headroom_use) = (plan.reservations, plan.headroom_use);
         } else if is_refused
             || (step.is_due(start_time + SEAL_TIMEOUT) && self.generation.has_write_demands())
         {

@@ -34,7 +34,7 @@ impl Reconciler {
         if changes.is_empty() {
             changes = self.list_finished_syncs(step);
         }
-        if changes.is_empty() && self.is_sweep_due(step) {
+        if changes.is_empty() && (self.is_sweep_due(step) || self.begin_expansion_sweep(step)) {
             changes.push(ShardChange::Sweep);
         }
         step.changes.extend(changes.into_iter().map(FileChange::Shards));

@@ -242,7 +242,7 @@ impl Reconciler {
             let objects = objects.into_iter().filter_map(|id| record.find_object(id));
             let call = SyncShard {
                 identity: ShardIdentity { shard: shard.id, file: step.file, group: group.shards[0].id },
-                group: describe_group(cluster, group),
+                group: describe_group(cluster, record, group),
                 omits_disks: group.shards.iter().flat_map(ShardRecord::list_locations).any(|location| {
                     cluster.is_lost(location.target)
                         && cluster.get_server(location.target).record.state != ServerState::Removed

@@ -11,7 +11,7 @@ use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::record::{FileRecord, GroupRecord, ObjectRecord, Replica, ShardRecord};
 use stripefs_layout::{BootTime, FileId, ReplicaId, TargetId};
-use stripefs_planning::cluster::{ClusterMap, SpaceDefect, TICK_INTERVAL, USAGE_DELAY_TICKS};
+use stripefs_planning::cluster::{ClusterMap, HeadroomUse, SpaceDefect, TICK_INTERVAL, USAGE_DELAY_TICKS};
 use stripefs_planning::object_sizes::ObjectSizes;
 use stripefs_planning::space::Reservations;
 
@@ -64,6 +64,12 @@ impl Step<'_> {
         if !targets.is_empty() && !self.cluster.has_defect(SpaceDefect::UseDrainedTargets) {
             self.changes.insert(0, FileChange::RequireUndrainedTargets(targets));
         }
+    }
+
+    /// Lets `status` name the reason for which the file stays degraded.
+    pub(super) fn report_repair_blocker(&self, reason: &str) {
+        *self.controller.repair_blocker.lock() =
+            Some((format!("file {} cannot be rebuilt now: {reason}", self.file), self.now));
     }
 
     /// Returns whether the account lacks the copies of earlier leaders or current usage, and schedules a step if so.
@@ -183,19 +189,22 @@ impl Reconciler {
         }
     }
 
-    /// Returns the reservations for the replicas that `changes` create, and whether the changes must wait if those do
-    /// not fit. A failover must not.
-    fn compute_proposal(&self, record: &FileRecord, changes: &[FileChange]) -> (Reservations, bool) {
-        let (mut reservations, mut is_optional) = (Reservations::default(), false);
+    /// Returns the reservations for the replicas that `changes` create, and the rule by which the changes wait if those
+    /// do not fit. A failover has none.
+    fn compute_proposal(
+        &self,
+        record: &FileRecord,
+        changes: &[FileChange],
+    ) -> (Reservations, Option<HeadroomUse>) {
+        let (mut reservations, mut admission) = (Reservations::default(), None);
         let get_required_bytes = |id| {
             record.find_object(id).map_or(0, |object| self.space.sizes.get_required_bytes(record, object))
         };
         let reserve_shard = |reservations: &mut Reservations, planned: &ShardMove| {
             if let Some((group, shard)) = record.find_shard(planned.shard) {
-                reservations.add_unwritten_bytes(
-                    planned.destination,
-                    self.space.sizes.get_shard_bytes(record, group, shard),
-                );
+                let required_bytes = self.space.sizes.get_shard_bytes(record, group, shard);
+                reservations.add_unwritten_bytes(planned.destination, required_bytes);
+                reservations.add_releasable_bytes(shard.location.target, required_bytes);
             }
         };
         for change in changes {
@@ -205,7 +214,7 @@ impl Reconciler {
                 }
                 FileChange::Shards(ShardChange::Relocate(planned, _)) => {
                     reserve_shard(&mut reservations, planned);
-                    is_optional = true;
+                    admission = Some(HeadroomUse::Forbidden);
                 }
                 FileChange::Object { object, .. } => {
                     for target in list_new_targets(change) {
@@ -216,19 +225,25 @@ impl Reconciler {
                     MigrationChange::Begin { moves, .. } | MigrationChange::ReplaceDestinations(moves),
                 ) => {
                     for planned in moves {
-                        reservations
-                            .add_unwritten_bytes(planned.destination, get_required_bytes(planned.object));
+                        let required_bytes = get_required_bytes(planned.object);
+                        reservations.add_unwritten_bytes(planned.destination, required_bytes);
+                        if let Some(source) = record
+                            .find_object(planned.object)
+                            .and_then(|object| object.find_replica(planned.source))
+                        {
+                            reservations.add_releasable_bytes(source.target, required_bytes);
+                        }
                     }
-                    is_optional = true;
+                    admission = Some(HeadroomUse::Forbidden);
                 }
                 FileChange::Backing(BackingChange::Restripe(_)) => {
                     reservations.add_reservations(&self.restripe.reservations);
-                    is_optional = true;
+                    admission = Some(self.restripe.headroom_use);
                 }
                 _ => {}
             }
         }
-        (reservations, is_optional)
+        (reservations, admission)
     }
 
     /// Returns whether the fill of a restore may run. A read needs no space, so it is served either way.
@@ -250,15 +265,17 @@ impl Reconciler {
             added.remove_reservations(
                 &controller.file_reservations.lock().get(&self.file).cloned().unwrap_or_default(),
             );
-            self.space.is_restore_reserved = cluster.has_spare_bytes(&added);
+            self.space.is_restore_reserved =
+                cluster.find_pool_shortage(&added, HeadroomUse::Forbidden).is_none();
             if self.space.is_restore_reserved {
-                cluster.charge_spare_bytes(&added);
+                controller.replace_reservations(&mut cluster, self.file, &reservations);
+                self.space.published = Some(reservations.clone());
                 self.mailbox.wake_signal.notify_one();
             } else {
                 reservations = Reservations::default();
             }
         }
-        let (planned, is_optional) = self.compute_proposal(record, changes);
+        let (planned, admission) = self.compute_proposal(record, changes);
         self.space.proposal.iter().for_each(|(_, proposed)| reservations.add_reservations(proposed));
         let is_unchanged = match &self.space.published {
             Some(published) => *published == reservations,
@@ -275,10 +292,12 @@ impl Reconciler {
 
         let mut cluster = controller.cluster.write();
         controller.replace_reservations(&mut cluster, self.file, &reservations);
-        let has_free_space = !is_optional
-            || planned
+        let has_free_space = admission.is_none_or(|headroom_use| {
+            planned
                 .list_unwritten_bytes()
-                .all(|(target, bytes)| cluster.get_space(target).has_free_space(bytes));
+                .all(|(target, bytes)| cluster.get_space(target).has_free_space(bytes))
+                && cluster.find_pool_shortage(&planned, headroom_use).is_none()
+        });
         if !has_free_space {
             changes.clear();
         } else if !planned.is_empty() {

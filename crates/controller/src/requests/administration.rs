@@ -21,19 +21,19 @@ use crate::Controller;
 
 const MAX_REQUESTED_MIGRATION_COUNT: usize = 100_000;
 const MIGRATION_WAIT: Duration = Duration::from_secs(1);
-/// A drain that is still blocked reports its blocker again within this time.
-const BLOCKER_LIFETIME: Duration = Duration::from_secs(10);
+/// A drain or repair that is still blocked reports its blocker again within this time.
+pub(super) const BLOCKER_LIFETIME: Duration = Duration::from_secs(10);
 
 impl Controller {
     /// Leaves `file_count` zero.
     pub fn get_capacity(&self) -> Result<Capacity, MetadataError> {
         let cluster = self.cluster.read();
         let mut capacity = Capacity::default();
-        for (name, Pool { space, coding, .. }) in &cluster.pools {
+        for (name, pool @ Pool { space, coding, .. }) in &cluster.pools {
             let (available_bytes, headroom_bytes) =
                 (coding.convert_free_bytes(space.get_available_bytes()), space.headroom_bytes);
-            let total_bytes = coding.convert_capacity(space.capacity_bytes.saturating_sub(headroom_bytes));
-            capacity.total_bytes = capacity.total_bytes.saturating_add(total_bytes);
+            capacity.total_bytes =
+                capacity.total_bytes.saturating_add(pool.get_total_bytes().max(available_bytes));
             capacity.available_bytes = capacity.available_bytes.saturating_add(available_bytes);
             capacity.pools.push(PoolCapacity {
                 pool: name.clone(),

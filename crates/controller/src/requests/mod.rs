@@ -3,6 +3,7 @@
 mod administration;
 mod codewords;
 mod consistency;
+mod copy_count;
 pub(crate) mod layout;
 pub(crate) mod registration;
 mod scheduling;

@@ -37,15 +37,13 @@ impl Controller {
         {
             return Err(MetadataError::NotLeader { leader: None });
         }
-        let pool = cluster.pools.get(&cluster.servers[&heartbeat.server].record.pool);
-        let growth_budget_bytes = pool
-            .and_then(|pool| Some(pool.space.get_growth_budget()? / u64::from(pool.coding.get_copy_count())));
+        let budgets = cluster.compute_budgets(&cluster.servers[&heartbeat.server].record.pool);
         Ok(HeartbeatResponse {
             position: self.get_position(),
             is_registered: cluster.record_heartbeat(&heartbeat),
             tier,
             membership: self.membership_summary.lock().clone(),
-            growth_budget_bytes,
+            budgets,
         })
     }
 

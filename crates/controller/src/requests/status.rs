@@ -10,6 +10,7 @@ use stripefs_protocol::metadata::{
     DataStatus, FilePage, ListUnreadableFiles, MetadataError, UnreadableCause,
 };
 
+use super::administration::BLOCKER_LIFETIME;
 use crate::Controller;
 
 const DISCOVERY_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -51,6 +52,8 @@ impl Controller {
         let (now, shortages) = (self.runtime.get_boot_time(), self.pool_shortages.lock().clone());
         let shortages = shortages.into_iter().filter(|(_, time)| now < *time + POOL_SHORTAGE_LIFETIME);
         let unavailable_pools = shortages.map(|(pool, _)| pool).collect();
+        let repair_blocker =
+            self.repair_blocker.lock().clone().filter(|(_, time)| now < *time + BLOCKER_LIFETIME);
         let mut pools = self.cluster.read().pools.clone();
         pools.retain(|_, pool| pool.space.is_near_limit());
         self.read_state_in_background(move |view, counters| {
@@ -61,6 +64,7 @@ impl Controller {
             Ok(DataStatus {
                 object_count: counters.object_count,
                 degraded_object_count: survey.degraded_object_count.min(counters.object_count),
+                repair_blocker: repair_blocker.map(|(reason, _)| reason),
                 retired_replica_count: counters.retired_replica_count,
                 queued_migration_count: counters.queued_migration_count - upload_count,
                 running_migration_count: counters.running_migration_count + upload_count,

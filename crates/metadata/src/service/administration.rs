@@ -72,9 +72,9 @@ impl Leader {
                 encode_response::<CancelRebalance>(controller.cancel_rebalance(request.number).await?)
             }
             Request::SetCopyCount(request) => {
-                let file = request.file;
-                self.commit_change::<()>(Change::SetCopyCount(request)).await?;
-                controller.notify_file_changed(file);
+                let (file, copy_count) = (request.file, request.copy_count);
+                let commit = self.commit_change(Change::SetCopyCount(request));
+                controller.admit_copy_count(file, copy_count, commit).await?;
                 encode_response::<SetCopyCount>(())
             }
             Request::VerifyReplica(request) => {

@@ -37,7 +37,7 @@ impl Replica {
                             position,
                             tier: None,
                             membership: None,
-                            growth_budget_bytes: None,
+                            budgets: Default::default(),
                         };
                         Ok(Frame::encode(&Ok::<_, MetadataError>(response)))
                     }

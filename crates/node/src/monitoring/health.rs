@@ -257,13 +257,18 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
         Severity::Warning,
         "DATA_DEGRADED",
         (data.degraded_object_count > 0).then(|| {
+            let blocker = data.repair_blocker.as_ref().map(|reason| format!("; {}", escape_text(reason)));
             format!(
-                "{} of {} objects lack a complete copy or shard",
-                data.degraded_object_count, data.object_count
+                "{} of {} objects lack a complete copy or shard{}",
+                data.degraded_object_count,
+                data.object_count,
+                blocker.unwrap_or_default()
             )
         }),
         if data.unavailable_file_count + data.damaged_file_count > 0 {
             "repair needs readable data, so resolve the errors first; stop no other server"
+        } else if data.repair_blocker.is_some() {
+            "if this lasts, delete files or add a server; stop no other server"
         } else {
             "repair is automatic; stop no other server until it ends"
         },

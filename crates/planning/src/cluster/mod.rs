@@ -3,6 +3,7 @@
 //! Time is counted in ticks of the monitor task. A leader that is paused or overloaded counts fewer ticks,
 //! so it does not mistake its own delay for the silence of others.
 
+mod admission;
 mod pools;
 mod slow_targets;
 mod spread;
@@ -21,6 +22,7 @@ use stripefs_protocol::metadata::{
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 
+pub use self::admission::HeadroomUse;
 pub use self::pools::{Pool, SpaceDefect, USAGE_DELAY_TICKS};
 use self::slow_targets::SpeedState;
 pub use self::spread::Spread;
@@ -113,6 +115,8 @@ pub struct ClusterMap {
     pub busy_targets: BusyTargets,
     /// As of the last tick.
     pub pools: BTreeMap<Option<String>, Pool>,
+    /// The members of each of `pools`, in ascending order.
+    pool_targets: BTreeMap<Option<String>, Vec<TargetId>>,
     /// Of each named pool and, under `None`, of the whole cluster.
     spreads: BTreeMap<Option<String>, Spread>,
     pub coding: CodingPolicy,
@@ -278,6 +282,7 @@ impl ClusterMap {
             let has_become_stable = tick - server.regular_since_tick == STABLE_TICKS;
             self.has_unannounced_change |= has_expired || has_become_stable;
         }
+        self.pools.values_mut().for_each(Pool::advance_tick);
         self.update_pools();
     }
 

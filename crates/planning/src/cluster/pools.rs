@@ -7,7 +7,7 @@ use stripefs_layout::TargetId;
 use stripefs_protocol::metadata::ServerState;
 
 use super::ClusterMap;
-use crate::capacity::PoolCoding;
+use crate::capacity::{PoolCoding, RebuildCodes};
 use crate::space::{PoolMember, PoolSpace, Reservations, TargetSpace};
 
 /// Two heartbeats, after which the reported usage reflects a swap or a deletion.
@@ -17,9 +17,30 @@ pub const USAGE_DELAY_TICKS: u64 = 6;
 pub struct Pool {
     pub space: PoolSpace,
     pub coding: PoolCoding,
+    /// Unlike `coding`, these count a server until its data has left it.
+    codes: Option<RebuildCodes>,
     /// The tick since which the pool has been at its limit.
     limit_tick: Option<u64>,
     last_deletion_tick: Option<u64>,
+    /// What copies have written in each of the last ticks. It is no longer reserved, and may not be reported yet.
+    copied_bytes: [u64; USAGE_DELAY_TICKS as usize],
+}
+
+impl Pool {
+    pub fn get_unreported_bytes(&self) -> u64 {
+        self.copied_bytes.into_iter().fold(0, u64::saturating_add)
+    }
+
+    pub(super) fn advance_tick(&mut self) {
+        self.copied_bytes.rotate_right(1);
+        self.copied_bytes[0] = 0;
+    }
+
+    /// Returns the data of large writes that the empty pool offers.
+    pub fn get_total_bytes(&self) -> u64 {
+        let coding = PoolCoding::new(self.codes.map(|codes| codes.original), Vec::new());
+        coding.convert_capacity(self.space.capacity_bytes.saturating_sub(self.space.headroom_bytes))
+    }
 }
 
 /// A rule to break on purpose. It has no effect without the `fault-injection` feature.
@@ -40,7 +61,7 @@ impl ClusterMap {
     }
 
     pub(super) fn update_pools(&mut self) {
-        let mut members = BTreeMap::<_, Vec<_>>::new();
+        let (mut members, mut pool_targets) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         for (&id, target) in &self.targets {
             let server = &self.get_server(id).record;
             let is_in_service = server.state == ServerState::Active && !self.is_lost(id);
@@ -55,6 +76,7 @@ impl ClusterMap {
                 }
                 None => usage.stored_bytes,
             };
+            pool_targets.entry(&server.pool).or_default().push(id);
             members.entry(&server.pool).or_default().push(PoolMember {
                 domain: &server.failure_domain,
                 space: self.get_space(id),
@@ -63,15 +85,21 @@ impl ClusterMap {
             });
         }
         let update_pool = |(name, members): (&Option<String>, _)| {
+            // Files without a pool are coded across all pools.
+            let usable_pools = pool_targets.iter().filter(|(other, _)| name.is_none() || **other == name);
+            let spread = self.compute_spread(usable_pools.flat_map(|(_, targets)| targets).copied());
+            let codes = self.coding.choose_rebuild_codes(spread);
             let (previous, space) =
-                (self.pools.get(name).copied().unwrap_or_default(), PoolSpace::new(members));
+                (self.pools.get(name).copied().unwrap_or_default(), PoolSpace::new(members, codes));
             if self.has_defect(SpaceDefect::KeepPoolFull) && previous.limit_tick.is_some() {
                 return (name.clone(), previous);
             }
             let limit_tick = space.is_at_limit().then(|| previous.limit_tick.unwrap_or(self.tick));
-            (name.clone(), Pool { space, limit_tick, ..previous })
+            (name.clone(), Pool { space, codes, limit_tick, ..previous })
         };
-        self.pools = members.into_iter().map(update_pool).collect();
+        let pools = members.into_iter().map(update_pool).collect();
+        self.pool_targets = pool_targets.into_iter().map(|(name, targets)| (name.clone(), targets)).collect();
+        self.pools = pools;
         self.update_spreads();
         self.update_pool_codes();
     }
@@ -108,6 +136,17 @@ impl ClusterMap {
     pub fn replace_reservations(&mut self, previous: &Reservations, current: &Reservations) {
         self.reservations.remove_reservations(previous);
         self.reservations.add_reservations(current);
+        // Otherwise a second plan in the same tick could take the same spare bytes.
+        let (old_sums, new_sums) = (self.sum_by_pool(previous), self.sum_by_pool(current));
+        for (name, pool) in &mut self.pools {
+            let [old, new] = [&old_sums, &new_sums].map(|sums| sums.get(name).copied().unwrap_or_default());
+            let copied_bytes = old.unwritten_bytes.saturating_sub(new.unwritten_bytes);
+            pool.copied_bytes[0] = pool.copied_bytes[0].saturating_add(copied_bytes);
+            pool.space.change_demand(
+                new.unwritten_bytes.saturating_add(old.releasable_bytes),
+                old.unwritten_bytes.saturating_add(new.releasable_bytes),
+            );
+        }
         // A replica stops being releasable when it is retired, and the reported usage still includes it then.
         for target in previous.list_releasing_targets() {
             if current.get_reservation(target).releasable_bytes == 0 {
@@ -159,27 +198,8 @@ impl ClusterMap {
         let pool = self.get_pool(target);
         // A reservation can be newer than the pool's sums.
         pool.space.releasable_bytes > 0
+            || pool.get_unreported_bytes() > 0
             || self.has_recent_deletion(&pool)
             || self.reservations.get_reservation(target).unwritten_bytes > 0
-    }
-
-    /// Returns whether `planned` fits in the spare bytes of its pools, beside the existing reservations.
-    pub fn has_spare_bytes(&self, planned: &Reservations) -> bool {
-        let mut required = BTreeMap::<_, u64>::new();
-        planned.list_unwritten_bytes().all(|(target, bytes)| {
-            let sum = required.entry(&self.get_server(target).record.pool).or_default();
-            *sum = sum.saturating_add(bytes);
-            *sum <= self.get_pool(target).space.get_available_bytes()
-        })
-    }
-
-    /// Takes new data out of the spare bytes at once, so that a second plan in the same tick cannot use them too.
-    pub fn charge_spare_bytes(&mut self, planned: &Reservations) {
-        for (target, bytes) in planned.list_unwritten_bytes() {
-            let server = &self.servers[&self.targets[&target].record.server];
-            if let Some(pool) = self.pools.get_mut(&server.record.pool) {
-                pool.space.spare_bytes = pool.space.spare_bytes.saturating_sub(bytes);
-            }
-        }
     }
 }

@@ -74,8 +74,14 @@ fn a_repack_in_a_shrunken_pool_keeps_both_parities_of_a_default_code() {
     let intent = MigrationIntent::new(kind, None);
     for (active_count, expected_code) in [(15, "8+2"), (7, "4+2"), (6, "3+2"), (4, "2+2"), (3, "2+2")] {
         (active_count..16).for_each(|index| fixture.set_server_state(TargetId(index), ServerState::Draining));
-        let result =
-            plan_restripe(&fixture.cluster, &fixture.get_record(), &intent, (8 * MIB, 8 * MIB), 2, 1);
+        let result = plan_restripe(
+            &fixture.cluster,
+            (&fixture.get_record(), &Default::default()),
+            &intent,
+            (8 * MIB, 8 * MIB),
+            2,
+            1,
+        );
         let Ok((_, plan)) = result else { panic!("no repack on {active_count} servers") };
         assert_eq!(plan.groups.geometry.unwrap().to_string(), expected_code);
         assert_eq!(plan.groups.groups.is_empty(), active_count == 3);

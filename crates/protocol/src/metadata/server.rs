@@ -163,9 +163,28 @@ pub struct HeartbeatResponse {
     pub tier: Option<TierConfiguration>,
     /// `None` until the leader has verified its state.
     pub position: Option<MetadataPosition>,
-    /// The file data that the primaries of each target may add until the next reply. `None` is no limit.
-    pub growth_budget_bytes: Option<u64>,
+    pub budgets: SpaceBudgets,
     pub membership: Option<MembershipSummary>,
+}
+
+/// What each target of a server may add to the pools until the next heartbeat reply. `None` is no limit.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SpaceBudgets {
+    /// The file data that its primaries may add.
+    pub growth_bytes: Option<u64>,
+    /// The data of overwrites that take more space than they free. Further ones are delayed.
+    pub expansion_bytes: Option<u64>,
+    /// The fragments that it may store for files that span pools.
+    pub fragment_bytes: Option<u64>,
+    pub backups: Vec<BackupBudget>,
+}
+
+/// The data that a target's primaries may add to backups in another pool.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackupBudget {
+    /// The members of that pool, in ascending order.
+    pub targets: Vec<TargetId>,
+    pub bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -186,10 +205,12 @@ pub enum Problem {
     },
     /// A checksum failed on a replica that cannot repair itself.
     ReplicaCorrupt(ReplicaId),
-    /// The primary refuses writes that add data, because its target's growth budget is exhausted.
+    /// The primary refuses writes that add data, because its target's budget for a member's pool is exhausted.
     BudgetExhausted,
     /// A fragment of the shard is missing or corrupt. The report's identity has only the file.
     ShardIncomplete(ShardId),
+    /// Beyond the growth budget, an overwrite of coded data has taken more space than it frees.
+    Expansion,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

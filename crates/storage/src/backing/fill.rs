@@ -64,6 +64,7 @@ impl BackedObject {
     ) -> Result<(), StorageError> {
         let mut cursor = self.fill_cursor.lock().await;
         self.permits_inline.store(call.permits_inline, Ordering::Relaxed);
+        self.was_fill_requested.store(true, Ordering::Relaxed);
         cursor.mapped_end = cursor.mapped_end.max(backed_range.start);
         cursor.chunks.retain(|(range, _)| !intersect_ranges(range, &backed_range).is_empty());
         let copy = self.copy_chunks(&mut cursor, call, backed_range.end);

@@ -45,6 +45,7 @@ pub(crate) struct BackedObject {
     stripe: Stripe,
     /// From the last `FillObject` call.
     permits_inline: AtomicBool,
+    was_fill_requested: AtomicBool,
     /// Of the highest generation so far. The source shares them.
     routes: SharedRoutes,
     /// A chunk is a contiguous part of the stripe between two multiples of this.
@@ -91,6 +92,7 @@ impl Driver {
                     id: configure.configuration.identity.object,
                     stripe,
                     permits_inline: AtomicBool::new(false),
+                    was_fill_requested: AtomicBool::new(false),
                     routes,
                     chunk_bytes: opened.get_chunk_bytes().max(codeword_bytes),
                     source: Mutex::new((source, opened)),

@@ -75,7 +75,7 @@ pub(crate) async fn run_frees(target: Arc<Target>) {
 async fn wait_for_round(target: &Target) {
     for _ in 0..SPACE_CHECKS_PER_ROUND {
         target.node.runtime.sleep(target.node.options.free_delay / SPACE_CHECKS_PER_ROUND).await;
-        if target.growth_budget.is_exhausted() || target.has_less_space_than(8) {
+        if target.budgets.is_exhausted() || target.has_less_space_than(8) {
             return;
         }
     }

@@ -85,9 +85,13 @@ fn get_reference_margin(target: &Target) -> u64 {
 }
 
 fn store_fragment(target: &Arc<Target>, call: PutFragment, credit: Credit, responder: Responder) {
-    let PutFragment { location, capability, priority, is_overwrite, key, data } = call;
+    let PutFragment { location, capability, priority, is_overwrite, spans_pools, key, data } = call;
     let margin_bytes = if priority.is_none() { get_reference_margin(target) } else { 0 };
-    if target.get_unreserved_bytes() <= margin_bytes {
+    // A fill has reserved its space.
+    let needs_budget = spans_pools && priority.is_none();
+    if target.get_unreserved_bytes() <= margin_bytes
+        || (needs_budget && !target.budgets.charge_fragment(data.get_length()))
+    {
         return respond_with_error(responder, StorageError::NoSpace);
     }
     let writer =

@@ -1,6 +1,7 @@
 //! Clusters that fill up.
 
 mod coded;
+mod headroom;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,10 +58,18 @@ async fn assert_records(file: &File, size: u64) {
 impl Setup {
     /// From six servers on, each stripe unit is a codeword.
     async fn start<const N: usize>(capacities_mib: [u64; N]) -> Self {
+        Self::start_with_pools(capacities_mib, 0).await
+    }
+
+    /// The first `named_count` servers form a pool of their own.
+    async fn start_with_pools<const N: usize>(capacities_mib: [u64; N], named_count: u8) -> Self {
         let mut options = stripefs_metadata::MetadataOptions::default();
         options.controller.coding.min_fragment_length = UNIT as u32 / 8;
         options.controller.coding.inline_length = 0;
-        let cluster = Cluster::start_sized(N as u8, options, |_, _| {}).await;
+        let cluster = Cluster::start_sized(N as u8, options, |host, options| {
+            options.pool = (host <= named_count).then(|| "flash".into())
+        })
+        .await;
         let (client, _) = cluster.start_client(WaitPolicy::Timeout);
         let setup = Self { cluster, client };
         setup.set_capacities(capacities_mib).await;

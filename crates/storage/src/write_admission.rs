@@ -1,0 +1,129 @@
+//! Applies a target's [budgets](crate::space::TargetBudgets) to the writes of its primaries.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefs_layout::{ReplicaId, intersect_ranges, subtract_ranges};
+use stripefs_protocol::coding::ReferenceSlice;
+use stripefs_protocol::history::Data;
+use stripefs_protocol::metadata::Problem;
+use stripefs_protocol::storage::{Operation, StorageError};
+use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
+
+use crate::backing::complete_map;
+use crate::driver::Driver;
+use crate::target::Target;
+
+const MAPPED_RANGES_PER_PAGE: usize = 256;
+/// A write does not need its object's backing, so it counts as an overwrite if that is not mapped in this time.
+const BACKING_MAP_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// How a write changes the stored bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SpaceEffect {
+    /// It frees as many as it takes.
+    Replacement,
+    /// It overwrites a part of a codeword, or replaces one by a narrower code or by whole copies.
+    Expansion,
+    Growth,
+}
+
+/// A write whose admission depends on what it replaces. The index is read only for these, so that costs nothing while
+/// the pools have space.
+pub(crate) struct WriteCheck {
+    target: Arc<Target>,
+    replica: ReplicaId,
+    /// `None` for an append.
+    range: Option<Range<u64>>,
+    /// 1 for inline data.
+    data_count: u8,
+    has_groups: bool,
+    /// The account includes the bytes that the object's fill has yet to store.
+    is_fill_reserved: bool,
+}
+
+impl Driver {
+    /// Charges the data of `operation`. Returns `None` if it is admitted.
+    pub fn charge_operation(&self, operation: &Operation) -> Option<WriteCheck> {
+        let members = &self.replica.get_state().write_set[..];
+        let (offset, length, data_count, members) = match operation {
+            Operation::Write { offset, data } | Operation::WriteBack { offset, data, .. } => {
+                (Some(*offset), data.get_length(), 1, members)
+            }
+            Operation::Append { data, .. } => (None, data.get_length(), 1, members),
+            Operation::WriteReference { offset, slice, .. } => {
+                (Some(*offset), slice.get_length(), slice.reference.data_count, &[][..])
+            }
+            // An overflow completes an append that was charged already.
+            _ => return None,
+        };
+        (!self.target.budgets.charge_growth(length, members)).then(|| WriteCheck {
+            target: self.target.clone(),
+            replica: self.id,
+            range: offset.map(|offset| offset..offset + length),
+            data_count,
+            has_groups: !self.groups.is_empty(),
+            is_fill_reserved: self.backing.as_ref().is_none_or(|backing| backing.is_fill_reserved()),
+        })
+    }
+
+    fn report_expansion(&mut self) {
+        if self.conditions.now >= self.next_expansion_report {
+            self.next_expansion_report = self.conditions.now + HEARTBEAT_INTERVAL;
+            let state = self.replica.get_state();
+            self.target.node.problems.add_report(state.identity, state.activated_epoch, Problem::Expansion);
+        }
+    }
+}
+
+impl WriteCheck {
+    /// Returns false if the write must be refused. An overwrite never is, since a repack returns what it adds.
+    pub async fn admit_write(self) -> bool {
+        let (target, Some(range)) = (&self.target, self.range.clone()) else { return false };
+        let effect = self.find_effect(range.clone()).await.unwrap_or(SpaceEffect::Growth);
+        if effect == SpaceEffect::Expansion {
+            target.run_action(self.replica, None, |driver| driver.map_or((), Driver::report_expansion));
+            if !target.budgets.charge_expansion(range.end - range.start) {
+                target.node.runtime.sleep(HEARTBEAT_INTERVAL).await;
+            }
+        }
+        effect != SpaceEffect::Growth
+    }
+
+    async fn find_effect(&self, mut range: Range<u64>) -> Result<SpaceEffect, StorageError> {
+        let (target, replica, mut effect) = (&self.target, self.replica, SpaceEffect::Replacement);
+        while !range.is_empty() {
+            let requested = range.clone();
+            let page = target.read_store(move |store| {
+                let backed_range = store.get_replica_info(replica)?.attributes.backed_range;
+                Ok((backed_range, store.map_range(replica, requested, MAPPED_RANGES_PER_PAGE)?))
+            });
+            let (backed_range, (runs, end)) = page.await.map_err(|error| target.convert_error(error))?;
+            let mut mapped = range.start..end.min(range.end);
+            let is_expanded = |slice: &ReferenceSlice| {
+                self.data_count < slice.reference.data_count
+                    || slice.get_length() < slice.reference.length.into()
+            };
+            let run_ranges = runs.iter().map(|run| run.range.clone()).collect();
+            let is_unfilled =
+                !subtract_ranges(intersect_ranges(&mapped, &backed_range), run_ranges).is_empty();
+            if is_unfilled && !self.is_fill_reserved {
+                return Ok(SpaceEffect::Growth);
+            } else if runs.iter().flat_map(|run| &run.reference).any(is_expanded)
+                || (is_unfilled && self.has_groups && self.data_count == 1)
+            {
+                effect = SpaceEffect::Expansion;
+            }
+            let map = complete_map(target, replica, mapped.clone(), runs, backed_range);
+            if let Ok(Ok(map)) = target.node.runtime.run_with_timeout(BACKING_MAP_TIMEOUT, map).await {
+                mapped.end = map.end;
+                if mapped.is_empty() || !subtract_ranges(mapped.clone(), map.data_ranges).is_empty() {
+                    return Ok(SpaceEffect::Growth);
+                }
+            }
+            range.start = mapped.end;
+        }
+        Ok(effect)
+    }
+}
