@@ -49,6 +49,21 @@ impl FillPlan {
         self.components.iter().flat_map(|(_, write_sets)| write_sets).map(Vec::len).min()
     }
 
+    fn can_replace(&self, cluster: &ClusterMap, other: &Self) -> bool {
+        !self.lacks_groups
+            && self.count_min_copies() >= other.count_min_copies()
+            && !has_draining_target(cluster, &self.components)
+    }
+
+    /// Returns a target that lacks the planned space even after its running copies have ended.
+    fn find_full_target(&self, cluster: &ClusterMap) -> Option<TargetId> {
+        let lacks_space = |&(target, bytes): &(TargetId, u64)| {
+            let space = cluster.get_space(target);
+            bytes > space.get_copy_limit().saturating_add(space.reservation.releasable_bytes)
+        };
+        self.reservations.list_unwritten_bytes().find(lacks_space).map(|(target, _)| target)
+    }
+
     pub fn list_targets(&self) -> impl Iterator<Item = TargetId> + '_ {
         let write_sets = self.components.iter().flat_map(|(_, write_sets)| write_sets);
         write_sets.chain(&self.groups.groups).flatten().copied()
@@ -73,12 +88,10 @@ pub fn plan_fill(
     for _ in 1..cluster.pools.len() {
         let Some(target) = shortage.filter(|_| striping.placement.pool.is_none()) else { break };
         remaining.to_mut().exclude_pool(target);
-        let is_equivalent = |other: &FillPlan| {
-            !other.lacks_groups
-                && other.count_min_copies() >= plan.count_min_copies()
-                && !has_draining_target(cluster, &other.components)
+        let Some(other) = create_plan(&remaining).ok().filter(|other| other.can_replace(cluster, &plan))
+        else {
+            break;
         };
-        let Some(other) = create_plan(&remaining).ok().filter(is_equivalent) else { break };
         shortage = find_shortage(&other);
         if shortage.is_none() {
             return Ok(other);
@@ -174,6 +187,17 @@ pub fn plan_restripe(
     let mut plan = plan_fill(cluster, (&striping, Some((record, object_sizes))), sizes, min_copies, seed)
         .map_err(|error| refuse_placement(format!("the new objects cannot be placed: {error}")))?;
     if intent.is_urgent_repack() {
+        // One full target must not keep the file degraded, if its groups can do without their spare.
+        if let Some(target) = plan.find_full_target(cluster) {
+            let mut remaining = cluster.clone();
+            remaining.exclude_target(target);
+            let other =
+                plan_fill(&remaining, (&striping, Some((record, object_sizes))), sizes, min_copies, seed);
+            let is_usable = |other: &FillPlan| {
+                other.can_replace(cluster, &plan) && other.find_full_target(cluster).is_none()
+            };
+            plan = other.ok().filter(is_usable).unwrap_or(plan);
+        }
         plan.headroom_use = HeadroomUse::OwnPools;
     }
     let planned = &plan.reservations;

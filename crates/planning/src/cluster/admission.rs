@@ -51,12 +51,14 @@ impl ClusterMap {
         })
     }
 
-    /// Makes all plans on this map avoid the pool of `target`.
+    /// Makes all plans on this map avoid `target`.
+    pub(crate) fn exclude_target(&mut self, target: TargetId) {
+        self.targets[&target].usage.available_bytes = 0;
+    }
+
     pub(crate) fn exclude_pool(&mut self, target: TargetId) {
-        let pool = &self.servers[&self.targets[&target].record.server].record.pool;
-        for member in self.pool_targets.get(pool).into_iter().flatten() {
-            self.targets[member].usage.available_bytes = 0;
-        }
+        let members = self.pool_targets.get(&self.get_server(target).record.pool).cloned();
+        members.into_iter().flatten().for_each(|member| self.exclude_target(member));
     }
 
     /// Returns the budgets of each target in the pool `name`.

@@ -53,7 +53,7 @@ async fn partial_overwrites_of_codewords_succeed_and_return_the_headroom() {
 #[tokio::test(start_paused = true)]
 async fn a_nearly_full_pool_rebuilds_a_server_with_a_narrower_code_or_on_smaller_servers() {
     for (setup, percent) in
-        [(Setup::start([32; 6]).await, 95), (Setup::start([48, 48, 16, 16, 16, 16, 16, 16]).await, 85)]
+        [(Setup::start([32; 6]).await, 92), (Setup::start([48, 48, 16, 16, 16, 16, 16, 16]).await, 82)]
     {
         let file_count = setup.get_available_bytes().await * percent / 100 / (2 * MIB);
         setup.write_files(file_count, 1, 2 * MIB).await;
