@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use stripefs_client::*;
-use stripefs_engine::MemoryStore;
 use stripefs_protocol::metadata::{ReplicaReport, ServerState, SetServerState};
 
 use crate::fixture::*;
