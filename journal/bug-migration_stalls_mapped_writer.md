@@ -7,8 +7,8 @@
 **Cause.** A new epoch recalled all pages, with one replicated write for each. The lease then expired, and each further request started another
 invalidation.
 
-**Fix.** A new epoch recalls nothing if the object's write IDs show no other writer, and invalidations use [deferred
-write-backs](bug-dirty_mapping_misses_remote_write.md).
+**Fix.** A new epoch recalls nothing if the object's write IDs show no other writer, and invalidations use [bulk
+write-backs](bug-unmount_loses_deferred_pages.md).
 
 **Test.** `page_leases::a_new_epoch_recalls_no_page_that_nobody_has_changed`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Both invalidated all pages, with one replicated write for each.
 
-**Fix.** An `open` sets `FOPEN_KEEP_CACHE` once the file has pages under the current lease. Invalidations use [deferred
-write-backs](bug-dirty_mapping_misses_remote_write.md), also that of an `mmap`, which the mount recognizes by its serial requests.
+**Fix.** An `open` sets `FOPEN_KEEP_CACHE` once the file has pages under the current lease. Invalidations use [bulk
+write-backs](bug-unmount_loses_deferred_pages.md), also that of an `mmap`, which the mount recognizes by its serial requests.
 
 From Linux 6.16 on, an unlock keeps the pages: the mount opens the file itself and calls `sync_file_range`.
 

@@ -106,6 +106,7 @@ struct StoreState {
     allocator: Mutex<Allocator>,
     /// The predecessor's records that nobody has taken yet, by kind.
     recovered_blocks: Mutex<BTreeMap<u32, Vec<Block>>>,
+    inherited_lease_deadline: u64,
 }
 
 /// The records in a [`SharedMemory`]. Clones are cheap.
@@ -123,7 +124,13 @@ impl Store {
             .into_iter()
             .for_each(|block| recovered_blocks.entry(block.get_kind()).or_default().push(block));
         let (allocator, recovered_blocks) = (Mutex::new(allocator), Mutex::new(recovered_blocks));
-        Ok(Self(Arc::new(StoreState { memory, allocator, recovered_blocks })))
+        let inherited_lease_deadline = memory.get_header().lease_deadline.load(Ordering::SeqCst);
+        Ok(Self(Arc::new(StoreState { memory, allocator, recovered_blocks, inherited_lease_deadline })))
+    }
+
+    /// Returns the predecessor's last [`Header::lease_deadline`].
+    pub fn get_inherited_lease_deadline(&self) -> u64 {
+        self.0.inherited_lease_deadline
     }
 
     /// Deletes the records that were dropped so far.

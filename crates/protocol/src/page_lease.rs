@@ -87,6 +87,14 @@ impl Subscription {
     pub fn is_unused(&self) -> bool {
         self.subscriber.is_some() && self.holders.count == 0
     }
+
+    /// Returns whether a client other than `writer` can have dirty pages under it.
+    pub fn permits_foreign_stores(&self, writer: ClientId) -> bool {
+        let is_writable = |subscriber: Subscriber| {
+            subscriber.level == PageLeaseLevel::WritablePages && subscriber.sole_client != Some(writer)
+        };
+        !self.is_unused() && self.subscriber.is_some_and(is_writable)
+    }
 }
 
 /// How an overwrite is ordered against the stores in other clients' dirty pages.

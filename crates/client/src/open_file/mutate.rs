@@ -162,6 +162,7 @@ impl OpenFile {
             self.get_writable_view(0..0).await?;
         }
         let overwritten_range = mutation.operation.get_overwritten_range();
+        let mut unrecalled_range = overwritten_range.clone();
         let mut page_ordering = PageOrdering::default();
         let loss_count = mutation.operation.is_uncompared_write_back().then(|| self.get_page_loss_count());
         let (mut codeword_credit, mut unused_credit, mut has_timed_out) = (None, None, false);
@@ -179,6 +180,15 @@ impl OpenFile {
             {
                 page_ordering.has_unacknowledged_recall |= !is_acknowledged;
                 retry.reset(context.runtime.get_boot_time());
+            }
+            if let Some(range) = unrecalled_range.take()
+                && self.may_lack_subscriptions(&view, object)
+            {
+                page_ordering.has_unacknowledged_recall |=
+                    !Box::pin(self.recall_inherited_dirty_pages(range)).await;
+                retry.reset(context.runtime.get_boot_time());
+                // The layout may have changed during the wait.
+                continue;
             }
             // Only the replaced object can tell a duplicate. It does so before it refuses the old generation.
             let pinned_capability = match (view.is_replaced(object), unresolved_capability) {

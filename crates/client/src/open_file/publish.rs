@@ -147,6 +147,10 @@ pub(super) struct Publications {
     inheritance_end: BootTime,
     /// Those subscriptions, once they are known.
     inherited: Option<Subscribers>,
+    /// Lets concurrent overwrites share the query for them.
+    inheritance_query: Arc<tokio::sync::Mutex<()>>,
+    /// Like `unresponsive_lease_end`, after a query for them that has timed out.
+    unanswered_inheritance_end: BootTime,
 }
 
 impl Publications {
@@ -167,6 +171,12 @@ impl Publications {
             (self.newest_object, self.inheritance_end, self.inherited) =
                 (newest_object, now + PAGE_LEASE_DURATION, None);
         }
+    }
+
+    fn may_lack_subscriptions(&self, view: &LayoutView, object: ObjectId, now: BootTime) -> bool {
+        now < self.inheritance_end
+            && self.inherited.as_ref().is_none_or(|known| !known.is_empty())
+            && view.has_predecessor(object)
     }
 
     fn find_running_leader_wait(&self) -> Option<Arc<SetOnce<()>>> {
@@ -231,10 +241,7 @@ impl OpenFile {
         self.start_leader_wait(None);
         self.update_batch(|state, batch| {
             state.own_size = state.own_size.max(size.bound);
-            if now < state.inheritance_end
-                && state.inherited.as_ref().is_none_or(|known| !known.is_empty())
-                && view.has_predecessor(object)
-            {
+            if state.may_lack_subscriptions(view, object, now) {
                 match &state.inherited {
                     Some(inherited) => subscribers.extend(inherited),
                     None => batch.unaddressed.get_or_insert_default().merge_change(
@@ -319,6 +326,40 @@ impl OpenFile {
         let end = self.start_leader_wait(None)?;
         let wait = self.wait_for_write_backs(|state| &mut state.unresponsive_leader_lease_end, end.wait());
         Some(Box::pin(wait).await.is_some())
+    }
+
+    /// Returns whether holders can still rely on subscriptions that `object` lacks, because it is newer than those.
+    pub(super) fn may_lack_subscriptions(&self, view: &LayoutView, object: ObjectId) -> bool {
+        self.publications.lock().may_lack_subscriptions(view, object, self.context.runtime.get_boot_time())
+    }
+
+    /// Like [`Self::recall_dirty_pages`], for the holders that a new object cannot name.
+    pub(super) async fn recall_inherited_dirty_pages(self: &Arc<Self>, range: Range<u64>) -> bool {
+        let inheritance_query = self.publications.lock().inheritance_query.clone();
+        let query = async {
+            let _query = inheritance_query.lock().await;
+            let (inherited, deadline) = {
+                let state = self.publications.lock();
+                (state.inherited.clone(), state.inheritance_end)
+            };
+            match inherited {
+                Some(subscribers) => subscribers,
+                None => self.fetch_inherited_subscribers(deadline).await.unwrap_or_default().1,
+            }
+        };
+        let Some(subscribers) =
+            self.wait_for_write_backs(|state| &mut state.unanswered_inheritance_end, query).await
+        else {
+            return false;
+        };
+        let now = self.context.runtime.get_boot_time();
+        let holders = subscribers
+            .into_iter()
+            .filter(|(subscription, expiry)| {
+                now < *expiry && subscription.permits_foreign_stores(self.context.id)
+            })
+            .map(|(subscription, expiry)| Subscription { remaining_time: expiry - now, ..subscription });
+        self.recall_dirty_pages(range, &Vec::from_iter(holders)).await
     }
 
     /// Starts to wait for the leader's recalls if a grant requires that, or `deadline` is set. Returns the end of the
@@ -487,22 +528,31 @@ impl OpenFile {
     }
 
     async fn address_by_oldest_objects(self: &Arc<Self>, change: Change, deliveries: &mut Deliveries) {
-        let newest_object = self.publications.lock().newest_object;
-        let Some((generation, subscribers)) =
-            repeat_until(&self.context, change.deadline, || self.query_oldest_objects()).await
-        else {
+        let Some((generation, subscribers)) = self.fetch_inherited_subscribers(change.deadline).await else {
             return;
         };
-        let mut state = self.publications.lock();
+        let state = self.publications.lock();
         let size = change.size.merge_size(ReachedSize::new(Some(generation), 0));
         let now = self.context.runtime.get_boot_time();
         // The change may have waited behind another batch, while the subscriptions were extended.
         let limit_expiry = |&(subscription, expiry)| (subscription, change.deadline.min(expiry));
         let recipients = subscribers.iter().map(limit_expiry).collect();
         state.address_change(deliveries, &recipients, (&change.ranges, size), self.context.id, now);
+    }
+
+    /// Repeats [`Self::query_oldest_objects`] until `deadline`, and keeps the result for later changes.
+    async fn fetch_inherited_subscribers(
+        self: &Arc<Self>,
+        deadline: BootTime,
+    ) -> Option<(Generation, Subscribers)> {
+        let newest_object = self.publications.lock().newest_object;
+        let (generation, subscribers) =
+            repeat_until(&self.context, deadline, || self.query_oldest_objects()).await?;
+        let mut state = self.publications.lock();
         if state.newest_object == newest_object {
-            state.inherited = Some(subscribers);
+            state.inherited = Some(subscribers.clone());
         }
+        Some((generation, subscribers))
     }
 
     /// Returns a generation that was current during the call, and every subscriber that has subscribed at all objects

@@ -148,7 +148,22 @@ impl OpenFile {
     pub(crate) async fn punch_hole(self: &Arc<Self>, range: Range<u64>, lock_epoch: LockEpoch) -> Result<()> {
         // The cached layout may lack components that another client has written to.
         let mut snapshot = self.query_snapshot().await?;
-        while self.restore_if_released(&snapshot.view, range.start).await? {
+        let mut has_recalled_pages = false;
+        loop {
+            if !self.restore_if_released(&snapshot.view, range.start).await? {
+                let content = intersect_ranges(&range, &(0..snapshot.size));
+                let layout = &snapshot.view.layout;
+                if content.is_empty()
+                    || layout.list_components(content.clone()).all(|component| !component.objects.is_empty())
+                    || std::mem::replace(&mut has_recalled_pages, true)
+                {
+                    break;
+                }
+                // No primary recalls the older stores to a component without objects. Their write-back creates those.
+                self.get_writable_view(0..0).await?;
+                self.publish_foreign_change(content, ReachedSize::default());
+                self.wait_for_recalls().await;
+            }
             snapshot = self.query_snapshot().await?;
         }
         // Later stripe units may hold only uncopied overflow. The last one is punched past the size, because

@@ -134,26 +134,41 @@ impl Connection {
         .await
     }
 
-    /// Makes the kernel write back all dirty pages, and keep them. See [`is_own_thread`] for the open.
+    /// Makes the kernel write back all dirty pages, and keep them.
     pub(super) async fn sync_pages(self: &Arc<Self>, call: OwnCall) -> io::Result<()> {
-        self.start_own_call(call, |directory, name| {
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        self.sync_range(call, 0..i64::MAX as u64, flags).await
+    }
+
+    /// Makes the kernel send the dirty pages of `range`, and waits for no reply.
+    pub(super) async fn start_write_back(
+        self: &Arc<Self>,
+        call: OwnCall,
+        range: Range<u64>,
+    ) -> io::Result<()> {
+        self.sync_range(call, range, libc::SYNC_FILE_RANGE_WRITE).await
+    }
+
+    /// See [`is_own_thread`] for the open.
+    async fn sync_range(self: &Arc<Self>, call: OwnCall, range: Range<u64>, flags: u32) -> io::Result<()> {
+        let (offset, length) = (range.start as i64, (range.end - range.start) as i64);
+        self.start_own_call(call, move |directory, name| {
             let file =
                 rustix::fs::openat(directory, name, rustix::fs::OFlags::NONBLOCK, rustix::fs::Mode::empty())?;
-            let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
-                | libc::SYNC_FILE_RANGE_WRITE
-                | libc::SYNC_FILE_RANGE_WAIT_AFTER;
             // SAFETY: the call has no preconditions.
-            let result = unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) };
+            let result = unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, flags) };
             (result == 0).then_some(()).ok_or_else(io::Error::last_os_error)
         })
         .await
     }
 
-    fn start_own_call<T: Send + 'static>(
+    fn start_own_call<T: Send + 'static, F: FnOnce(BorrowedFd, &str) -> io::Result<T> + Send + 'static>(
         self: &Arc<Self>,
         call: OwnCall,
-        run: fn(BorrowedFd, &str) -> io::Result<T>,
-    ) -> impl Future<Output = io::Result<T>> + use<T> {
+        run: F,
+    ) -> impl Future<Output = io::Result<T>> + use<T, F> {
         let name = OwnName::register(self.clone(), call);
         let directory = self.secret_directory.clone();
         // The prefix keeps a resent lookup of an earlier worker from resolving.

@@ -1,7 +1,7 @@
 //! Dirty pages whose write-back has its reply, but is not stored yet.
 //!
-//! An invalidation sends one request for each dirty page, and waits for its reply before it drops the next page. At one
-//! replicated write each, it would outlast the lease, and in an outage it would not advance at all.
+//! The kernel drops a dirty page only after that reply, and in an outage no write-back completes. So a page that has
+//! outlasted its lease is deferred. No other is, because `munmap` takes the reply for the end of the write.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;

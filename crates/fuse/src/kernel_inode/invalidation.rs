@@ -190,9 +190,7 @@ impl KernelInode {
 
     async fn send_invalidation(&self, range: Range<u64>) {
         let span = self.pages.lock().copies.find_span(&range);
-        let parts = divide_range(range.clone(), span);
-        let _divided_range =
-            (parts.len() > 1).then(|| self.list_range(|pages| &mut pages.divided_ranges, range));
+        let parts = divide_range(range, span);
         join_all(parts.into_iter().map(|part| self.invalidate_unparked_pages(part))).await;
     }
 

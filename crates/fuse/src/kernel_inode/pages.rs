@@ -28,8 +28,6 @@ pub(super) struct Pages {
     pub(super) parked_ranges: Vec<Range<u64>>,
     /// The unfinished parts of [`KernelInode::invalidate_unlocked_pages`].
     pub(super) swept_ranges: Vec<Range<u64>>,
-    /// The running invalidations that are long enough for several threads.
-    pub(super) divided_ranges: Vec<Range<u64>>,
     /// The kernel's size, while a step raises it.
     pub(super) growth_offset: Option<u64>,
 }
@@ -45,7 +43,6 @@ impl Pages {
             locked_ranges: Vec::new(),
             parked_ranges: Vec::new(),
             swept_ranges: Vec::new(),
-            divided_ranges: Vec::new(),
             growth_offset: None,
         }
     }
@@ -70,10 +67,6 @@ impl Pages {
     pub(super) fn find_sweep_end(&self, range: &Range<u64>) -> Option<u64> {
         let sweeps = self.swept_ranges.iter().filter(|swept| !intersect_ranges(swept, range).is_empty());
         sweeps.map(|swept| swept.end).max()
-    }
-
-    pub(super) fn has_long_invalidation(&self, offset: u64) -> bool {
-        self.swept_ranges.iter().chain(&self.divided_ranges).any(|range| range.contains(&offset))
     }
 
     pub(super) fn has_parked_reads(&self) -> bool {

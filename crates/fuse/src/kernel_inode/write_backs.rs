@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
+use rustix::time::{ClockId, clock_gettime};
 use stripefs_client::{Attributes, Bytes, Error, File};
 use stripefs_protocol::page_lease::WHOLE_FILE;
 use tokio::sync::{Notify, Semaphore};
@@ -23,8 +24,11 @@ use crate::handles::OpenFile;
 /// Bounds the time from the reply for one page to the request for the next, within one invalidation.
 const SERIAL_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CONCURRENT_BATCH_COUNT: usize = 64;
+/// How far a bulk write-back precedes an invalidation. The recall of another range may wait behind that much data.
+const BULK_WRITE_BACK_SIZE: u64 = 8 << 20;
 
-/// Before Linux 6.16, a page's write-back ends before its request is sent, so `sync_file_range` does not wait for it.
+/// Before Linux 6.16, a page's write-back ends before its request is sent, so neither `sync_file_range` nor `munmap`
+/// waits for it.
 static CAN_SYNC_PAGES: LazyLock<bool> = LazyLock::new(|| {
     let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default();
     release.split('.').map_while(|number| number.parse::<u32>().ok()).ge([6, 16])
@@ -39,6 +43,8 @@ pub(super) struct WriteBacks {
     has_task: bool,
     /// The offset and the reply time of the last write-back, if it had one page and no sync has followed it.
     last_single_page: Option<(u64, Instant)>,
+    /// A task runs [`KernelInode::start_bulk_write_back`].
+    is_starting_bulk_write_back: bool,
     pub(super) sweep_start: Arc<Notify>,
     permits: Option<Arc<Semaphore>>,
     started_count: u64,
@@ -51,11 +57,11 @@ impl WriteBacks {
         self.permits.get_or_insert_with(|| Arc::new(Semaphore::new(MAX_CONCURRENT_BATCH_COUNT))).clone()
     }
 
-    /// Returns whether the page at `offset` continues an invalidation that the kernel has started, as every `mmap`
-    /// does. Any other write-back sends all of its requests at once.
+    /// Returns whether the page at `offset` may continue an invalidation, which sends each dirty page after the reply
+    /// for the previous one. The kernel starts one for every `mmap`.
     fn continues_invalidation(&self, offset: u64) -> bool {
         self.last_single_page.is_some_and(|(last_offset, time)| {
-            last_offset < offset && time.elapsed() < SERIAL_REQUEST_INTERVAL
+            last_offset != offset && time.elapsed() < SERIAL_REQUEST_INTERVAL
         })
     }
 }
@@ -73,8 +79,18 @@ impl KernelInode {
     pub(crate) async fn write_back_pages(self: &Arc<Self>, offset: u64, data: Bytes) -> Result<()> {
         let range = offset..offset.saturating_add(data.len() as u64);
         let is_single_page = data.len() <= rustix::param::page_size();
-        if is_single_page && self.defer_page(range.clone(), &data) {
-            return Ok(());
+        if is_single_page {
+            let is_serial = self.pages.lock().write_backs.continues_invalidation(offset);
+            let must_defer = self.is_unleased(&range) || is_serial && !*CAN_SYNC_PAGES;
+            if must_defer && self.defer_page(range.clone(), &data) {
+                return Ok(());
+            }
+            if is_serial
+                && *CAN_SYNC_PAGES
+                && !std::mem::replace(&mut self.pages.lock().write_backs.is_starting_bulk_write_back, true)
+            {
+                tokio::spawn(self.clone().start_bulk_write_back(range.end));
+            }
         }
         if self.pages.lock().write_backs.deferred_pages.has_page(&range, u64::MAX) {
             let _locked_range = self.lock_range(range.clone());
@@ -99,12 +115,31 @@ impl KernelInode {
         result
     }
 
+    /// Makes the kernel send the dirty pages after `offset` at once, so that an invalidation finds them clean.
+    async fn start_bulk_write_back(self: Arc<Self>, offset: u64) {
+        if let Ok(call) = self.build_passive_call().await {
+            // After a failure the invalidation writes the pages back itself.
+            _ = self.context.connection.start_write_back(call, offset..offset + BULK_WRITE_BACK_SIZE).await;
+        }
+        self.pages.lock().write_backs.is_starting_bulk_write_back = false;
+    }
+
+    /// Returns whether pages of `range` have outlasted their lease. A new worker starts its sweeps before that.
+    fn is_unleased(&self, range: &Range<u64>) -> bool {
+        self.pages.lock().find_sweep_end(range).is_some() && self.get_inherited_lease_timeout().is_zero()
+    }
+
+    fn get_inherited_lease_timeout(&self) -> Duration {
+        let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or(Duration::MAX);
+        Duration::from_nanos(self.context.store.get_inherited_lease_deadline()).saturating_sub(now)
+    }
+
     async fn wait_for_blocked_sweep(&self, range: &Range<u64>) {
         let sweep_start = self.pages.lock().write_backs.sweep_start.clone();
         loop {
             let next_sweep = sweep_start.notified();
             if self.pages.lock().find_sweep_end(range).is_some() {
-                return tokio::time::sleep(LOCKED_PAGE_TIMEOUT).await;
+                return tokio::time::sleep(LOCKED_PAGE_TIMEOUT.max(self.get_inherited_lease_timeout())).await;
             }
             next_sweep.await;
         }
@@ -139,16 +174,11 @@ impl KernelInode {
         self.state_change.notify_waiters();
     }
 
-    /// Returns false unless the page belongs to a long invalidation.
+    /// Returns false if an earlier write-back of the page is still deferred.
     fn defer_page(self: &Arc<Self>, range: Range<u64>, data: &Bytes) -> bool {
         let offset = range.start;
-        {
-            let pages = self.pages.lock();
-            let is_invalidating =
-                pages.has_long_invalidation(offset) || pages.write_backs.continues_invalidation(offset);
-            if !is_invalidating || pages.write_backs.deferred_pages.has_page(&range, u64::MAX) {
-                return false;
-            }
+        if self.pages.lock().write_backs.deferred_pages.has_page(&range, u64::MAX) {
+            return false;
         }
         let record = self.context.store.insert(&DeferredPage { file: self.file, offset, data: data.clone() });
         let mut pages = self.pages.lock();

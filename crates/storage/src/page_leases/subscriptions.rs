@@ -141,13 +141,8 @@ impl Subscriptions {
 
     /// Returns the subscriptions under which a client other than `writer` can have dirty pages.
     fn list_writable(&self, writer: ClientId, now: BootTime) -> Vec<Subscription> {
-        let is_writable = |subscriber: Subscriber| {
-            subscriber.level == PageLeaseLevel::WritablePages && subscriber.sole_client != Some(writer)
-        };
         let mut subscriptions = self.list_unexpired(now);
-        subscriptions.retain(|subscription| {
-            !subscription.is_unused() && subscription.subscriber.is_some_and(is_writable)
-        });
+        subscriptions.retain(|subscription| subscription.permits_foreign_stores(writer));
         subscriptions
     }
 

@@ -35,3 +35,4 @@ mod system_calls;
 mod threads;
 mod uninspectable;
 mod workers;
+mod write_backs;

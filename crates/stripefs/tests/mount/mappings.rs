@@ -16,26 +16,26 @@ use crate::system_calls::*;
 use crate::threads::*;
 use crate::workers::{KILL, inject_fault, run_with_cluster};
 
-const PAGE_SIZE: usize = 4096;
+pub const PAGE_SIZE: usize = 4096;
 const REMOTE_MOUNT: NodeName = NodeName { kind: NodeKind::Mount, index: 1 };
 
 /// Returns a descriptor on each mount of a new file with `length` bytes of 1.
-fn create_file(cluster: &TestCluster, length: usize) -> [File; 2] {
+pub fn create_file(cluster: &TestCluster, length: usize) -> [File; 2] {
     let files = [0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
     files[0].write_all_at(&vec![1; length], 0).unwrap();
     files
 }
 
-fn store_to_each_page(mapping: &Mapping, length: usize, value: u8) {
+pub fn store_to_each_page(mapping: &Mapping, length: usize, value: u8) {
     (0..length).step_by(PAGE_SIZE).for_each(|offset| mapping.store_byte(offset, value));
 }
 
-fn assert_each_page_has(file: &File, value: u8) {
+pub fn assert_each_page_has(file: &File, value: u8) {
     assert_eq!(read_content(file).chunks(PAGE_SIZE).position(|page| page[..2] != [value, 1]), None);
 }
 
 /// Repeats `interference` on another thread while `test` runs.
-fn run_beside(interference: impl Fn() + Sync, test: impl FnOnce() + Send) {
+pub fn run_beside(interference: impl Fn() + Sync, test: impl FnOnce() + Send) {
     thread::scope(|scope| {
         let test = scope.spawn(test);
         while !test.is_finished() {
