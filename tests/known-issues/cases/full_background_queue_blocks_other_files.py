@@ -9,7 +9,12 @@ import mmap
 import os
 
 from mount_support import IS_CONTROL, run_test
-from page_support import AsynchronousReader, list_process_ids, run_with_timeout, stop_processes
+from page_support import (
+    AsynchronousReader,
+    list_process_ids,
+    run_with_timeout,
+    stop_processes,
+)
 
 READ_COUNT = 4096 if IS_CONTROL else 8192
 MS_SYNC = 4
