@@ -9,6 +9,12 @@
 **Fix.** The mount writes its stores back when it answers the capability probe that precedes a size change. A store between that and the truncate can
 still cause the wait of 3.5 s.
 
-**Test.** `mappings::truncate_starts_without_dirty_pages`.
+Such a store also blocked the invalidation after a lost lease, so the later pages of the file stayed for as long as the truncate waited in an outage.
+The worker now drops the pages around it [as the cleaner does](bug-K5_stopped_mount_shows_old_bytes.md), with the same limits.
+
+**What remains.** That wait, which is below the limit of 5 s. A store to a cached page sends no request (`fuse_page_mkwrite` in fs/fuse/file.c), so the mount cannot
+delay it.
+
+**Test.** `mappings::truncate_starts_without_dirty_pages`, `blocked_pages::lost_lease_drops_the_pages_after_dirty_ones_during_a_truncate`.
 
 **Cost.** A truncate of a mapped file takes as long as an `msync` more.

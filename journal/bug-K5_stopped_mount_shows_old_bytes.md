@@ -9,9 +9,14 @@
 **Fix.** The cleaner reads the lease deadline and the files with pages from the shared memory. It drops those pages 0.2 s after a deadline that no
 worker has replaced, and when the supervisor dies.
 
-**What remains.** The kernel has no expiry for pages, so they stay if the cleaner is stopped too, as in a frozen control group. While no worker runs,
-an invalidation stops at the first dirty or locked page of a file, and the size stays as it was.
+An invalidation stops at the first dirty or locked page, so at first the later pages stayed. The cleaner now divides each range that is still blocked after
+10 ms into 16, down to single pages. A thread that waits for a dirty page keeps it locked and unmapped, so a load from it waits.
 
-**Test.** `mappings::stopped_and_killed_mounts_keep_no_pages_after_a_remote_write`.
+**What remains.** At most 1,024 such threads run, so with hundreds of dirty pages some others stay. `sendfile` of a dirty page takes no lock, and the size stays as it was.
+
+The kernel has no expiry for pages, so all stay if the cleaner is stopped too, as in a frozen control group. A timer in the kernel was tried instead: an
+`io_uring` timeout with a linked write. In a stopped process that write ran only after SIGCONT, also with `IORING_SETUP_SQPOLL`.
+
+**Test.** `mappings::stopped_and_killed_mounts_keep_no_pages_after_a_remote_write`, `blocked_pages::stopped_mount_drops_the_pages_after_dirty_ones`.
 
 **Cost.** On a dead mount, the next access to a mapping gives `SIGBUS`, also that of a running executable.

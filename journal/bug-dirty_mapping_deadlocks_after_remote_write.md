@@ -10,6 +10,7 @@ the same pool.
 **Fix.** A mount's blocking pool has no limit. A sweep starts another invalidation only after a page has blocked it for 50 ms, and only for the rest
 of its own part.
 
-**Test.** `mappings::dirty_pages_are_dropped_in_an_outage_and_stored_by_the_next_worker` covers the sweep. Only the reproducer covers the pool.
+**Test.** `mappings::dirty_pages_are_dropped_in_an_outage_and_stored_by_the_next_worker` covers the sweep.
+`blocked_pages::blocked_invalidations_leave_a_thread_for_the_refresh` covers the pool.
 
 **Cost.** None.

@@ -1,7 +1,7 @@
 # Regressions of the fixes for mappings
 
-**Found by** an independent tester (a model), in a review. The last has the test
-`page_leases::concurrent_late_write_backs_do_not_evict_each_others_watches`, and the others only their reproducers.
+**Found by** an independent tester (a model), in a review. The first has the test `mappings::mapping_does_not_delay_the_reads_of_a_polling_thread`,
+and the others `page_leases::concurrent_late_write_backs_do_not_evict_each_others_watches`.
 
 | Reproducer | Symptom | Cause | Fix and cost |
 |---|---|---|---|

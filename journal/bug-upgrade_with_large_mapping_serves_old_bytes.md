@@ -11,6 +11,7 @@
 
 The limit on copies had a gap too: files with fewer than 4,096 were never evicted. The eviction now takes the file with the most.
 
-**Test.** `mappings::stopped_and_killed_mounts_keep_no_pages_after_a_remote_write` covers the cleaner. Only the reproducer has gigabytes of copies.
+**Test.** `mappings::stopped_and_killed_mounts_keep_no_pages_after_a_remote_write` covers the cleaner.
+`mappings::new_worker_does_not_load_the_page_copies_into_its_heap` covers the start.
 
 **Cost.** None. The start still takes time in proportion to the number of copies.

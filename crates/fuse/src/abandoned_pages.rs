@@ -1,11 +1,19 @@
-//! Drops the kernel's pages in place of a worker that is stopped, dead or still starting.
+//! Drops the kernel's pages while no write-back can complete: without a running worker, and during a truncate.
+//!
+//! An invalidation then stops at the first dirty or locked page, and does not tell which that is. So each range that
+//! stays blocked is divided, until every such page has a thread of its own. That thread keeps the page locked and
+//! unmapped, so an access through a mapping waits.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::os::fd::BorrowedFd;
+use std::thread::{self, ScopedJoinHandle};
+use std::time::Duration;
 
 use stripefs_client::FileId;
 use stripefs_handover::Observer;
+use stripefs_layout::MAX_FILE_SIZE;
 
 use crate::kernel_inode::PageState;
 
@@ -13,23 +21,67 @@ use crate::kernel_inode::PageState;
 const INVALIDATION_CODE: i32 = 2;
 /// The size of `fuse_out_header` and `fuse_notify_inval_inode_out`.
 const MESSAGE_SIZE: u32 = 40;
+/// Twelve divisions lead from a whole file to one page, well within `PAGE_LEASE_MARGIN`.
+const DIVISION_INTERVAL: Duration = Duration::from_millis(10);
+const PART_COUNT: u64 = 16;
+/// Bounds the threads for parts, so that the mount can still start processes.
+const MAX_THREAD_COUNT: usize = 1024;
 
-fn invalidate_file(device: BorrowedFd, file: FileId) {
-    // The request ID is 0, and so are the offset and the length of a whole file.
-    let fields = [0, file.0, 0, 0].map(u64::to_ne_bytes);
+fn invalidate_range(device: BorrowedFd, file: FileId, range: Range<u64>) {
+    // The request ID is 0.
+    let fields = [0, file.0, range.start, range.end - range.start].map(u64::to_ne_bytes);
     let message =
         [&MESSAGE_SIZE.to_ne_bytes(), &INVALIDATION_CODE.to_ne_bytes(), fields.as_flattened()].concat();
     // It fails only if the kernel has no such inode, or the connection has ended.
     _ = rustix::io::write(device, &message);
 }
 
-/// Starts to drop the pages of each file in `memory`. Each has a thread, because a dirty or locked page blocks it.
-pub fn drop_abandoned_pages(memory: &Observer, device: BorrowedFd<'static>) -> io::Result<()> {
-    let states = memory.read_values::<PageState>(PageState::MAX_ENCODED_LENGTH)?;
-    for file in BTreeSet::from_iter(states.iter().filter_map(PageState::find_cached_file)) {
-        if std::thread::Builder::new().spawn(move || invalidate_file(device, file)).is_err() {
-            invalidate_file(device, file);
+/// Returns no part of a single page.
+fn divide_blocked_range(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let length = range.end - range.start;
+    let part_size = (length / PART_COUNT).max(rustix::param::page_size() as u64);
+    range
+        .step_by(part_size as usize)
+        .filter(move |_| part_size < length)
+        .map(move |start| start..start + part_size)
+}
+
+/// Returns once all pages of `files` are dropped.
+pub(crate) fn invalidate_around_blocked_pages(device: BorrowedFd, files: impl IntoIterator<Item = FileId>) {
+    let mut queue = VecDeque::from_iter(files.into_iter().map(|file| (file, 0..MAX_FILE_SIZE)));
+    let max_thread_count = queue.len() + MAX_THREAD_COUNT;
+    thread::scope(|scope| {
+        // Each has its range until that is divided.
+        let mut threads: Vec<(ScopedJoinHandle<()>, Option<_>)> = Vec::new();
+        while !queue.is_empty() {
+            for (file, range) in
+                Vec::from_iter(queue.drain(..queue.len().min(max_thread_count - threads.len())))
+            {
+                let part = (file, range.clone());
+                match thread::Builder::new()
+                    .spawn_scoped(scope, move || invalidate_range(device, file, range))
+                {
+                    Ok(thread) => threads.push((thread, Some(part))),
+                    Err(_) => queue.push_back(part),
+                }
+                // This frees the stacks of finished threads.
+                threads.retain(|(thread, _)| !thread.is_finished());
+            }
+            thread::sleep(DIVISION_INTERVAL);
+            threads.retain(|(thread, _)| !thread.is_finished());
+            for (file, range) in threads.iter_mut().filter_map(|(_, part)| part.take()) {
+                queue.extend(divide_blocked_range(range).map(|part| (file, part)));
+            }
         }
-    }
+    });
+}
+
+/// Returns once the pages of each file in `memory` are dropped.
+pub fn drop_abandoned_pages(memory: &Observer, device: BorrowedFd) -> io::Result<()> {
+    let states = memory.read_values::<PageState>(PageState::MAX_ENCODED_LENGTH)?;
+    invalidate_around_blocked_pages(
+        device,
+        BTreeSet::from_iter(states.iter().filter_map(PageState::find_cached_file)),
+    );
     Ok(())
 }

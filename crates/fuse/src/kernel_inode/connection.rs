@@ -6,7 +6,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::{Arc, Weak};
 
 use fuser::{INodeNo, Notifier};
@@ -83,6 +83,11 @@ impl Connection {
         // The length 0 means the rest of the file.
         let length = i64::try_from(range.end).map_or(0, |end| end - offset);
         self.notifier.inval_inode(INodeNo(file.0), offset, length)
+    }
+
+    /// Like [`Self::invalidate_pages`] for a whole file, but no page delays the others.
+    pub(super) fn invalidate_around_blocked_pages(&self, file: FileId) {
+        crate::abandoned_pages::invalidate_around_blocked_pages(self.fuse_device.as_fd(), [file]);
     }
 
     /// Raises the size to `size`, which is not 0. It blocks while a read fills the last page.

@@ -156,12 +156,33 @@ impl KernelInode {
     /// Drops all pages, without waiting behind one whose read or write-back cannot reach the cluster.
     pub(crate) async fn invalidate_unlocked_pages(&self) {
         if self.state.lock().has_pages() {
-            self.sweep_range(WHOLE_FILE).await;
+            tokio::select! {
+                biased;
+                () = self.sweep_range(WHOLE_FILE) => {}
+                Ok(()) = self.sweep_during_truncate() => {}
+            }
             self.wait_for_deferred_pages(WHOLE_FILE).await;
         } else {
             // It fails only if the kernel has no such inode.
             _ = self.context.connection.displace_replies(self.file);
         }
+    }
+
+    /// During a truncate the kernel sends no write-back, so a dirty page blocks a sweep without a request.
+    async fn sweep_during_truncate(&self) -> std::io::Result<()> {
+        loop {
+            tokio::time::sleep(LOCKED_PAGE_TIMEOUT).await;
+            let may_have_dirty_pages = self.pages.lock().may_have_dirty_pages();
+            if may_have_dirty_pages && self.state.lock().has_size_change() {
+                break;
+            }
+        }
+        let (connection, file) = (self.context.connection.clone(), self.file);
+        let invalidate_file = move || {
+            connection.invalidate_around_blocked_pages(file);
+            Ok(())
+        };
+        self.context.connection.run_blocking(invalidate_file).await
     }
 
     async fn sweep_range(&self, range: Range<u64>) {

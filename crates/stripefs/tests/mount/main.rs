@@ -12,6 +12,7 @@ mod aborted_calls;
 mod acl;
 mod append_flag;
 mod asynchronous_calls;
+mod blocked_pages;
 mod coded;
 mod coherence;
 mod extension;

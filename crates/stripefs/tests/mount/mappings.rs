@@ -17,7 +17,7 @@ use crate::threads::*;
 use crate::workers::{KILL, inject_fault, run_with_cluster};
 
 pub const PAGE_SIZE: usize = 4096;
-const REMOTE_MOUNT: NodeName = NodeName { kind: NodeKind::Mount, index: 1 };
+pub const REMOTE_MOUNT: NodeName = NodeName { kind: NodeKind::Mount, index: 1 };
 
 /// Returns a descriptor on each mount of a new file with `length` bytes of 1.
 pub fn create_file(cluster: &TestCluster, length: usize) -> [File; 2] {
@@ -327,5 +327,51 @@ fn unmount_loses_no_deferred_page() {
         wait_until("all pages are stored", || {
             read_content(&remote).chunks(PAGE_SIZE).all(|page| page[0] == 2)
         });
+    });
+}
+
+/// The search for a mapped buffer must not wait until the thread sleeps, which took 1 s for each read.
+#[test]
+fn mapping_does_not_delay_the_reads_of_a_polling_thread() {
+    const READ_COUNT: u64 = 60;
+    let directory = SharedDirectory::create();
+    let [file, _] = directory.open_on_both_mounts("file");
+    file.write_all_at(&[1; PAGE_SIZE], 0).unwrap();
+    let (mapping, mut ring) = (Mapping::new(&file, PAGE_SIZE), IoUring::new(1).unwrap());
+    assert_eq!(mapping.load_byte(0), 1);
+    let start_time = std::time::Instant::now();
+    for offset in 1..=READ_COUNT {
+        let mut byte = 0_u8;
+        let read = opcode::Read::new(types::Fd(file.as_raw_fd()), &raw mut byte, 1).offset(8 * offset);
+        // SAFETY: `byte` outlives the request.
+        unsafe { ring.submission().push(&read.build()) }.unwrap();
+        ring.submit().unwrap();
+        let entry = std::iter::repeat_with(|| ring.completion().next()).flatten().next().unwrap();
+        assert_eq!((entry.result(), byte), (1, 1));
+    }
+    let duration = start_time.elapsed();
+    assert!(duration.as_secs() < READ_COUNT / 2, "{READ_COUNT} reads took {duration:?}");
+}
+
+/// Decoding gigabytes of copies would outlast the lease of their pages.
+#[test]
+fn new_worker_does_not_load_the_page_copies_into_its_heap() {
+    const LENGTH: usize = 96 * MIB;
+    run_with_cluster("defaults", |cluster| {
+        let measure_peak_heap_size = || {
+            inject_fault(cluster, LocalCluster::replace_worker);
+            let worker_id = cluster.get_worker_id(crate::workers::MOUNT).unwrap();
+            let status = fs::read_to_string(format!("/proc/{worker_id}/status")).unwrap();
+            let [peak_size, shared_size, file_size] = ["VmHWM:", "RssShmem:", "RssFile:"].map(|name| {
+                let value = status.split_whitespace().skip_while(|field| *field != name).nth(1);
+                value.unwrap().parse::<usize>().unwrap() << 10
+            });
+            peak_size.saturating_sub(shared_size + file_size)
+        };
+        let [file, _] = create_file(cluster, LENGTH);
+        let (initial_size, mapping) = (measure_peak_heap_size(), Mapping::new(&file, LENGTH));
+        (0..LENGTH).step_by(PAGE_SIZE).for_each(|offset| assert_eq!(mapping.load_byte(offset), 1));
+        let size = measure_peak_heap_size();
+        assert!(size < initial_size + LENGTH / 2, "the heap has grown from {initial_size} to {size} bytes");
     });
 }

@@ -41,6 +41,14 @@ fn get_device() -> BorrowedFd<'static> {
     unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) }
 }
 
+/// A page can block its thread for a whole outage, during which another lease can end.
+fn start_invalidation() {
+    let drop_pages = || drop_abandoned_pages(&open_memory()?, get_device());
+    while std::thread::Builder::new().spawn(drop_pages).is_err() {
+        std::thread::sleep(WORKER_HEARTBEAT_INTERVAL);
+    }
+}
+
 /// Drops the pages whenever a lease ends that no worker has renewed or given up, as when the supervisor is stopped too.
 fn watch_leases() -> io::Result<()> {
     let (memory, mut handled_deadline) = (open_memory()?, 0);
@@ -53,7 +61,7 @@ fn watch_leases() -> io::Result<()> {
             && now > Duration::from_nanos(deadline) + 2 * WORKER_HEARTBEAT_INTERVAL
         {
             handled_deadline = deadline;
-            drop_abandoned_pages(&memory, get_device())?;
+            start_invalidation();
         }
     }
 }
@@ -64,7 +72,7 @@ pub fn run_cleaner() -> ! {
     _ = std::ffi::CString::new(CLEANER_NAME).map(|name| rustix::thread::set_name(&name));
     std::thread::spawn(watch_leases);
     _ = io::stdin().read_to_end(&mut Vec::new());
-    std::thread::spawn(|| drop_abandoned_pages(&open_memory()?, get_device()));
+    start_invalidation();
     std::thread::spawn(|| {
         std::thread::sleep(CLEANUP_DURATION);
         std::process::exit(0)

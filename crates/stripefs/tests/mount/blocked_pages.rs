@@ -1,0 +1,79 @@
+//! Pages that an invalidation cannot drop yet delay no other page.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::fs::{Advice, fadvise};
+
+use crate::mappings::*;
+use crate::support::*;
+use crate::system_calls::*;
+use crate::threads::spawn_blocked_thread;
+use crate::workers::run_with_cluster;
+
+const DIRTY_OFFSETS: [usize; 3] = [0, PAGE_SIZE, 100 * PAGE_SIZE];
+
+fn load_each_page(mapping: &Mapping) {
+    (0..MIB).step_by(PAGE_SIZE).for_each(|offset| assert_eq!(mapping.load_byte(offset), 1));
+}
+
+fn wait_until_clean_pages_are_dropped(mapping: &Mapping) {
+    wait_until("only dirty pages remain", || mapping.count_cached_pages() <= DIRTY_OFFSETS.len());
+}
+
+#[test]
+fn stopped_mount_drops_the_pages_after_dirty_ones() {
+    run_with_cluster("defaults", |cluster| {
+        let [reader, file] = create_file(cluster, MIB);
+        let mapping = Mapping::new(&file, MIB);
+        load_each_page(&mapping);
+        DIRTY_OFFSETS.into_iter().for_each(|offset| mapping.store_byte(offset, 2));
+        cluster.pause_node(REMOTE_MOUNT).unwrap();
+        let result = std::panic::catch_unwind(|| wait_until_clean_pages_are_dropped(&mapping));
+        cluster.resume_node(REMOTE_MOUNT).unwrap();
+        result.unwrap();
+        mapping.sync_pages();
+        assert_eq!(DIRTY_OFFSETS.map(|offset| read_content(&reader)[offset]), [2; 3]);
+    });
+}
+
+#[test]
+fn lost_lease_drops_the_pages_after_dirty_ones_during_a_truncate() {
+    run_with_cluster("defaults", |cluster| {
+        let [reader, file] = create_file(cluster, 2 * MIB);
+        let mapping = Mapping::new(&file, MIB);
+        load_each_page(&mapping);
+        let pause = pause_storage_servers(cluster);
+        let truncate = spawn_blocked_thread(libc::SYS_ftruncate, move || file.set_len(MIB as u64));
+        // Earlier stores would be written back before the kernel sends the truncate.
+        std::thread::sleep(Duration::from_millis(300));
+        // A store waits if the lease has ended already.
+        std::thread::scope(|scope| {
+            let _pause = pause;
+            scope.spawn(|| DIRTY_OFFSETS.into_iter().for_each(|offset| mapping.store_byte(offset, 2)));
+            wait_until_clean_pages_are_dropped(&mapping);
+        });
+        truncate.handle.join().unwrap().unwrap();
+        mapping.sync_pages();
+        assert_eq!(DIRTY_OFFSETS.map(|offset| read_content(&reader)[offset]), [2; 3]);
+    });
+}
+
+/// Each read blocks one thread of the sweep, and waits for a refresh of the size that needs another thread.
+#[test]
+fn blocked_invalidations_leave_a_thread_for_the_refresh() {
+    /// Above the default size of Tokio's blocking pool.
+    const READ_COUNT: usize = 600;
+    run_with_cluster("defaults", |cluster| {
+        let [_writer, file] = create_file(cluster, READ_COUNT * PAGE_SIZE).map(Arc::new);
+        let pause = pause_storage_servers(cluster);
+        let readers = Vec::from_iter((0..READ_COUNT).map(|index| {
+            let (file, length) = (file.clone(), std::num::NonZero::new(PAGE_SIZE as u64));
+            std::thread::spawn(move || fadvise(&file, (index * PAGE_SIZE) as u64, length, Advice::WillNeed))
+        }));
+        wait_until("the lease is lost", || is_inflated(&file));
+        drop(pause);
+        wait_until("all pages are read", || readers.iter().all(|reader| reader.is_finished()));
+        assert!(read_with_sendfile(&file, 0, READ_COUNT * PAGE_SIZE) == vec![1; READ_COUNT * PAGE_SIZE]);
+    });
+}
