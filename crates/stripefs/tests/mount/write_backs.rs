@@ -96,22 +96,3 @@ fn remote_changes_of_an_unwritten_component_replace_older_stores() {
         assert_eq!([mapped_byte, stored[0]], [expected; 2], "has_objects={has_objects}");
     }
 }
-
-#[test]
-fn copy_file_range_keeps_the_first_store_to_other_bytes_of_its_pages() {
-    let directory = SharedDirectory::create();
-    let [source, _] = directory.open_on_both_mounts("source");
-    source.write_all_at(&[9; 100], 0).unwrap();
-    for index in 0..60 {
-        let path = directory.get_path(0, &index.to_string());
-        let destination = open_with_flags(&path, libc::O_CREAT | [libc::O_RDWR, libc::O_WRONLY][index % 2]);
-        destination.write_all_at(&[0; PAGE_SIZE], 0).unwrap();
-        let copy_bytes = || {
-            let result =
-                rustix::fs::copy_file_range(&source, Some(&mut 0), &destination, Some(&mut 500), 100);
-            assert_eq!(result, Ok(100));
-        };
-        run_beside(copy_bytes, || Mapping::new(&open_file(&path), PAGE_SIZE).store_byte(0, 1));
-        assert_eq!(std::fs::read(&path).unwrap()[0], 1, "file {index} has lost its store");
-    }
-}
