@@ -140,3 +140,16 @@ fn update_directory(
     inode.save_inode(transaction);
     Ok(())
 }
+
+pub(crate) fn find_named_files(view: &dyn View, names: &[(FileId, Name)]) -> Result<Vec<FileId>> {
+    let mut files = Vec::new();
+    for (parent, name) in names {
+        match find_entry(view, *parent, name) {
+            Ok(entry) => files.extend(entry.map(|entry| entry.file)),
+            // The command refuses an invalid name itself.
+            Err(crate::failure::Failure::Refused(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(files)
+}

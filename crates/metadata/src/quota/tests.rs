@@ -132,3 +132,60 @@ fn usage_equals_that_of_a_walk() {
         assert!(errors.contains(&error.into()), "no change has failed with {error:?}");
     }
 }
+
+#[test]
+fn a_file_with_an_older_link_outside_its_tree_stays_charged() {
+    let (mut view, number) = (MemoryView::default(), std::cell::Cell::new(0));
+    let allocate_id =
+        || RequestId { client: ClientId(1), number: number.replace(number.get() + 1), watermark: 0 };
+    let get_user = || User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
+    let [first_name, second_name] = [b"a", b"b"].map(|name| move || Name::from(&name[..]));
+    let begin_term = Change::BeginTerm { root: RootDirectory::default(), new_key: CapabilityKey([0; 32]) };
+    apply_change(&mut view, begin_term).unwrap();
+    let new_files =
+        [(first_name(), NewFile::Directory), (second_name(), NewFile::Regular { striping: None })];
+    let [tree, file] = new_files.map(|(name, new_file)| {
+        let (id, user, parent) = (allocate_id(), get_user(), FileId::ROOT);
+        let create = Create { id, user, parent, name, mode: 0.into(), new_file, open: None };
+        decode_value::<Attributes>(&apply_change(&mut view, Change::Create(create)).unwrap()).unwrap().file
+    });
+    let subject = QuotaSubject::Tree(tree);
+    let build_link =
+        |name| Change::Link(Link { id: allocate_id(), user: get_user(), file, parent: tree, name });
+    let build_unlink = |name| {
+        Change::Unlink(Unlink {
+            id: allocate_id(),
+            user: get_user(),
+            parent: tree,
+            name,
+            is_directory: false,
+        })
+    };
+    let mut count_files_after = |change| {
+        apply_change(&mut view, change).unwrap();
+        while build_report(&view, None).unwrap().is_counting {
+            apply_change(&mut view, Change::CountLinkedFiles { after: FileId::default() }).unwrap();
+        }
+        let quotas = build_report(&view, None).unwrap().quotas;
+        quotas.iter().find(|quota| quota.subject == subject).map_or(0, |quota| quota.file_count)
+    };
+    count_files_after(build_link(first_name()));
+    let limit = SetQuota { id: allocate_id(), subject, limit_bytes: None, limit_file_count: Some(9) };
+    assert_eq!(count_files_after(Change::SetQuota(limit)), 1);
+    let rename = Rename {
+        id: allocate_id(),
+        user: get_user(),
+        old_parent: tree,
+        old_name: first_name(),
+        new_parent: tree,
+        new_name: second_name(),
+        mode: RenameMode::Replace,
+    };
+    let changes = [
+        Change::Rename(rename),
+        build_link(first_name()),
+        build_unlink(second_name()),
+        build_unlink(first_name()),
+    ];
+    assert_eq!(changes.map(count_files_after), [1, 1, 1, 0]);
+}

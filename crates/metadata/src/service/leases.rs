@@ -6,7 +6,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
-use stripefs_consensus::View;
 use stripefs_layout::{BootTime, FileId, SessionId};
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::timing::{LEASE_DURATION, LEASE_POLL_INTERVAL};
@@ -244,7 +243,7 @@ impl Leader {
             }
         }
         if removes_names {
-            files.extend(find_named_files(&*self.store.get_view(), &names)?);
+            files.extend(namespace::directory::find_named_files(&*self.store.get_view(), &names)?);
         }
         self.leases.table.lock().begin_change(&files);
         self.wait_for_recalls(&files, request.map(Exemption::Request)).await;
@@ -273,17 +272,4 @@ impl Leader {
 fn grant_candidate(candidate: LeaseCandidate, grant_lease: impl FnOnce(FileId) -> bool) -> LeasedFile {
     let is_leased = candidate.can_be_leased() && grant_lease(candidate.file.attributes.file);
     LeasedFile { is_leased, ..candidate.file }
-}
-
-pub(super) fn find_named_files(view: &dyn View, names: &[(FileId, Name)]) -> Result<Vec<FileId>> {
-    let mut files = Vec::new();
-    for (parent, name) in names {
-        match namespace::find_entry(view, *parent, name) {
-            Ok(entry) => files.extend(entry.map(|entry| entry.file)),
-            // The command refuses an invalid name itself.
-            Err(Failure::Refused(_)) => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(files)
 }

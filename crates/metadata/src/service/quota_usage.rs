@@ -12,8 +12,8 @@ use stripefs_protocol::metadata::{ALLOWANCE_DURATION, QuotaSubject, Rename, SetA
 use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
 use super::Leader;
-use super::leases::find_named_files;
 use crate::failure::Result;
+use crate::namespace::directory::find_named_files;
 use crate::quota::{
     QuotaRecord, UsageSample, has_limits, list_charged_orphans, list_entry_trees, list_subjects,
 };

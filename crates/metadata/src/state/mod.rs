@@ -22,9 +22,9 @@ use stripefs_controller_state::command::timeline::{MIN_SKIPPED_ID_COUNT, has_tim
 use stripefs_layout::{ClientId, FileId, ServerId, SessionId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
-    Create, FileError, Link, MetadataError, OpenSession, PauseMigrations, Rename, RequestId, SetAttributes,
-    SetCopyCount, SetExtendedAttribute, SetFileLock, SetQuota, SetStriping, StartArchiveAction,
-    StartMigration, Unlink,
+    Create, FileError, Link, MetadataError, Name, OpenSession, PauseMigrations, Rename, RequestId,
+    SetAttributes, SetCopyCount, SetExtendedAttribute, SetFileLock, SetQuota, SetStriping,
+    StartArchiveAction, StartMigration, Unlink,
 };
 use tables::{CAPABILITY_KEY, LEADER_TERM, SCHEMA, SCHEMA_VERSION};
 
@@ -131,6 +131,19 @@ impl Change {
             }
             Self::SetAttributes(request) => request.changes.uid.is_some() || request.changes.gid.is_some(),
             _ => false,
+        }
+    }
+
+    fn list_removed_names(&self) -> Vec<(FileId, Name)> {
+        match self {
+            Self::Unlink(request) => vec![(request.parent, request.name.clone())],
+            Self::Rename(request) | Self::RenameOverClosedFile(request, _) => {
+                vec![
+                    (request.old_parent, request.old_name.clone()),
+                    (request.new_parent, request.new_name.clone()),
+                ]
+            }
+            _ => Vec::new(),
         }
     }
 
@@ -315,7 +328,11 @@ fn apply_change(
     }
 }
 
-fn apply_once(transaction: &mut dyn Transaction, Command { term, time, change }: Command) -> Result<Reply> {
+fn apply_once(
+    transaction: &mut dyn Transaction,
+    version: u8,
+    Command { term, time, change }: Command,
+) -> Result<Reply> {
     let current_term = LEADER_TERM.get_row(transaction, &())?;
     if matches!(change, Change::BeginTerm { .. }) && current_term <= Some(term) {
         LEADER_TERM.put_row(transaction, &(), &term);
@@ -332,7 +349,13 @@ fn apply_once(transaction: &mut dyn Transaction, Command { term, time, change }:
     let mut is_final = true;
     let is_limited = change.is_limited_by_quotas();
     let closed_file = if let Change::RenameOverClosedFile(_, file) = change { Some(file) } else { None };
-    let apply = |transaction: &mut dyn Transaction| apply_change(transaction, change, time, &mut is_final);
+    // The commands of earlier versions must keep their effect.
+    let names = if version >= 4 { change.list_removed_names() } else { Vec::new() };
+    let apply = |transaction: &mut dyn Transaction| {
+        quota::keep_charged_links(transaction, &names, |transaction| {
+            apply_change(transaction, change, time, &mut is_final)
+        })
+    };
     let reply = convert_to_reply(match quota::charge_changed_files(transaction, closed_file, apply) {
         Ok((_, true)) if is_limited => Err(FileError::QuotaExceeded.into()),
         result => result.map(|(response, _)| response),
@@ -368,7 +391,7 @@ impl StateMachine for MetadataStateMachine {
             return Ok(quota::charge_changed_files(transaction, None, apply)?.0);
         }
         check_schema_version(tag)?;
-        let result = apply_once(transaction, decode_value(body)?).and_then(|reply| Ok(reply?));
+        let result = apply_once(transaction, tag, decode_value(body)?).and_then(|reply| Ok(reply?));
         Ok(encode_value(&convert_to_reply(result)?))
     }
 }
