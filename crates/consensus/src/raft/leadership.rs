@@ -178,6 +178,7 @@ impl Replica {
         tokio::select! {
             _ = commit_proposals(raft, leader_id, proposal_receiver) => "a proposal failed",
             _ = confirm_term(raft, leader_id, term, confirmation_receiver) => "a confirmation failed",
+            () = self.wait_until_unreachable(raft) => "its followers cannot call it",
             never = self.maintain_membership(raft, &leadership) => never,
         }
     }

@@ -27,6 +27,10 @@ pub(super) enum Request {
         target: NodeId,
         request: RaftRequest,
     },
+    /// Returns whether the sender answers a probe at its `address`.
+    CallBack {
+        address: SocketAddr,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

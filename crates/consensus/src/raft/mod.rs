@@ -12,6 +12,7 @@ mod network;
 mod node;
 mod options;
 mod probe;
+mod reachability;
 mod replica;
 mod service;
 mod state;

@@ -208,3 +208,13 @@ async fn the_log_is_bounded_in_bytes_although_a_follower_hangs() {
         wait_until("the log has at most 10 files of 16 MiB", || (count_segments() <= 10).then_some(())).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_no_follower_can_call_is_replaced() {
+    let cluster = Cluster::start(3).await;
+    let [leader, followers @ ..] = cluster.wait_for_roles::<3>().await;
+    cluster.network.lock().blocked.extend(followers.map(|follower| (follower, leader)));
+    let find_successor =
+        || followers.into_iter().find(|index| cluster.stores[index].get_leader_term().is_ok());
+    wait_until("a follower leads", find_successor).await;
+}

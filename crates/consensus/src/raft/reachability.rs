@@ -1,0 +1,44 @@
+//! Finds a leader that nobody can call. Raft would keep it, because a leader opens its connections itself.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::async_runtime::watch::WatchReceiver;
+use stripefs_rpc::Lane;
+
+use super::Raft;
+use super::message::Request;
+use super::replica::Replica;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Replica {
+    /// Returns once a majority of the voters has failed to call this replica, although it can call them.
+    pub(super) async fn wait_until_unreachable(&self, raft: &Raft) {
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            let (node, membership) = (&self.node, raft.metrics().borrow_watched().membership_config.clone());
+            let Some(address) = node.address.or(membership.get_node(&node.id).copied()) else { continue };
+            let voters: Vec<_> = membership.voter_ids().collect();
+            let mut replies = FuturesUnordered::new();
+            for (&id, &recorded_address) in membership.nodes() {
+                if id != node.id && voters.contains(&id) {
+                    let follower_address = node.get_address(id, recorded_address);
+                    replies.push(node.call_replica::<bool>(
+                        follower_address,
+                        Lane::Control,
+                        Request::CallBack { address },
+                    ));
+                }
+            }
+            let mut failure_count = 0;
+            while let Some(reply) = replies.next().await {
+                failure_count += usize::from(matches!(reply, Ok(false)));
+                if failure_count > voters.len() / 2 {
+                    return;
+                }
+            }
+        }
+    }
+}
