@@ -8,6 +8,6 @@
 
 **Fix.** In an outage, the update takes the size from the objects. An update that must also refresh the kernel's attributes still waits for the leader.
 
-**Test.** None in the suites. The first reproducer passes. In the second, only [the first write to a sealed file](bug-locked_file_write_waits_in_metadata_outage.md) still waits.
+**Test.** `two_mounts_append_in_turns_without_the_metadata_service` in `crates/stripefs/tests/mount/outage.rs`. The first reproducer passes. In the second, only [the first write to a sealed file](bug-locked_file_write_waits_in_metadata_outage.md) still waits.
 
 **Cost.** None.

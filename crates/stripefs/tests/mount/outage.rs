@@ -1,6 +1,7 @@
 //! Calls whose data is unreachable.
 
-use std::io;
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
@@ -71,4 +72,28 @@ fn failed_write_on_a_soft_mount_fails_fsync_and_close_and_truncates_nothing() {
     assert_eq!(unsafe { libc::close(descriptor) }, -1);
     assert_eq!(io::Error::last_os_error().raw_os_error(), Some(libc::EIO));
     remote.sync_all().unwrap();
+}
+
+#[test]
+fn two_mounts_append_in_turns_without_the_metadata_service() {
+    crate::workers::run_with_mounts(2, "defaults", |cluster| {
+        let readers = [0, 1].map(|index| cluster.open_file(index, "file"));
+        let appenders = readers.each_ref().map(|reader| {
+            open_for_appending(format!("/proc/thread-self/fd/{}", reader.as_raw_fd()).as_ref())
+        });
+        let append_in_turns = move || {
+            (appenders.iter().zip([b"a", b"b"]))
+                .for_each(|(mut appender, data)| appender.write_all(data).unwrap())
+        };
+        (0..2).for_each(|_| append_in_turns());
+        let replicas = cluster.list_nodes(stripefs_local::NodeKind::Metadata).unwrap();
+        replicas.iter().for_each(|node| cluster.pause_node(*node).unwrap());
+        let caller = std::thread::spawn(move || {
+            append_in_turns();
+            (readers.each_ref().map(read_content), (readers, append_in_turns))
+        });
+        wait_until("the appends and reads return", || caller.is_finished());
+        replicas.iter().for_each(|node| cluster.resume_node(*node).unwrap());
+        assert_eq!(caller.join().unwrap().0, [b"ababab"; 2]);
+    });
 }
