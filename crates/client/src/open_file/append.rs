@@ -37,7 +37,7 @@ impl Snapshot {
 }
 
 impl LayoutView {
-    fn is_unit_boundary(&self, offset: u64) -> bool {
+    pub(super) fn is_unit_boundary(&self, offset: u64) -> bool {
         offset > 0 && self.layout.get_unit(offset).is_none_or(|unit| unit.range.start == offset)
     }
 }

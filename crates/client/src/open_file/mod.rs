@@ -27,6 +27,7 @@ mod restripe;
 mod seek;
 mod size;
 mod view;
+mod whole_records;
 mod write;
 mod write_back;
 
@@ -93,6 +94,8 @@ pub(crate) struct OpenFile {
     allowance: allowance::Allowance,
     restores: Rounds<(), Error>,
     snapshots: Rounds<Arc<Snapshot>, Error>,
+    /// The end of the last append that a query of the size has waited for in vain.
+    stalled_append_end: std::sync::atomic::AtomicU64,
     locks: Mutex<LockTable>,
     /// The user and the epoch of each open handle that holds or has lost an exclusive lock, by the handle's number.
     pub(crate) locking_handles: Mutex<std::collections::BTreeMap<u64, (u32, LockEpoch)>>,
@@ -132,6 +135,7 @@ impl OpenFile {
             allowance: Default::default(),
             restores: Rounds::default(),
             snapshots: Rounds::default(),
+            stalled_append_end: Default::default(),
             locks: Mutex::default(),
             locking_handles: Mutex::default(),
             recovered_numbers: Arc::default(),

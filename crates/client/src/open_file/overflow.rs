@@ -80,7 +80,7 @@ fn list_copied_ranges(frozen: &[ObjectAttributes]) -> Vec<Range<u64>> {
 
 impl Snapshot {
     /// Returns the object with the last uncopied overflow, and the part of it after the file's end.
-    fn find_uncopied_overflow(&self) -> Option<(ObjectId, Range<u64>)> {
+    pub(super) fn find_uncopied_overflow(&self) -> Option<(ObjectId, Range<u64>)> {
         let (object, stat) = self.objects.iter().max_by_key(|(_, stat)| stat.attributes.append_end)?;
         (self.size < stat.attributes.append_end).then_some((*object, self.size..stat.attributes.append_end))
     }

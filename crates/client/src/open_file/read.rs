@@ -48,12 +48,17 @@ impl OpenFile {
                 }
                 break;
             }
+            let known_end = offset.max(view.get_known_size());
             let mut pieces = stream::iter(view.layout.split_range(offset..range.end))
                 .map(|Piece { range, .. }| async move { (range.end, self.read_piece(range).await) })
                 .buffered(MAX_CONCURRENT_PIECE_COUNT)
                 .boxed();
             while let Some((end, result)) = pieces.next().await {
                 let Some(data) = result? else { continue 'layout };
+                // The previous piece may have been read later, and end with the first part of an append.
+                if data.is_empty() && known_end < offset {
+                    continue 'layout;
+                }
                 offset += data.len() as u64;
                 parts.append_range(&data, 0..data.len());
                 if offset < end {
@@ -138,16 +143,18 @@ impl OpenFile {
         let Some(response) = self.read_object(view, object, range.clone()).await? else { return Ok(None) };
         view.raise_known_size(response.size);
         let size = known_size.max(response.size);
-        if size < range.end && !view.is_sealed && view.objects.len() > 1 {
+        if size < range.end && !view.is_sealed && (view.objects.len() > 1 || view.is_unit_boundary(size)) {
             // If no other object is longer now, none was at the time of the read.
             let snapshot = tokio::select! {
                 biased;
-                snapshot = self.query_snapshot() => snapshot?,
+                snapshot = self.query_whole_records() => snapshot?,
                 // A snapshot of the next generation would only shorten the time in which the read can be repeated.
                 () = self.wait_for_view(|current| current.get_generation() != view.get_generation()) => return Ok(None),
             };
             if snapshot.view.get_generation() != view.get_generation()
                 || snapshot.get_size_without(object) > size.max(range.start)
+                // The read may have preceded the copy of an append that began in an earlier stripe unit.
+                || (size <= range.start && range.start < snapshot.size && view.is_unit_boundary(range.start))
             {
                 return Ok(None);
             }

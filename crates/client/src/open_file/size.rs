@@ -15,6 +15,7 @@ use crate::Result;
 pub(super) const MAX_CONCURRENT_STAT_COUNT: usize = 256;
 
 /// The answers of all objects in one generation, each given after the query began.
+#[derive(Clone)]
 pub(super) struct Snapshot {
     pub(super) view: Arc<LayoutView>,
     pub(super) objects: Vec<(ObjectId, StatResponse)>,
@@ -89,7 +90,7 @@ impl OpenFile {
         {
             return Ok((view.clone(), view.size));
         }
-        let snapshot = self.query_snapshot().await?;
+        let snapshot = self.query_whole_records().await?;
         Ok((snapshot.view.clone(), snapshot.size))
     }
 
@@ -105,18 +106,17 @@ impl OpenFile {
         if view.is_sealed {
             return Ok((view.size, view.modification_time));
         }
-        let snapshot = self.query_snapshot().await?;
+        let snapshot = self.query_whole_records().await?;
         let write_times = snapshot.objects.iter().filter_map(|(_, stat)| stat.attributes.modification_time);
         Ok((snapshot.size, write_times.max().unwrap_or(snapshot.view.modification_time)))
     }
 
     /// Replaces the lower bounds in `attributes` with exact values.
     pub(crate) async fn complete_attributes(self: &Arc<Self>, attributes: Attributes) -> Result<Attributes> {
-        let snapshot = self.query_snapshot().await?;
+        let snapshot = self.query_whole_records().await?;
         let LayoutView { size, backed_bytes, modification_time, change_time, .. } = *snapshot.view;
         let totals = FileTotals { size, stored_bytes: backed_bytes, modification_time, change_time };
-        Ok(totals
-            .include_objects(snapshot.objects.iter().map(|(_, stat)| stat))
-            .complete_attributes(attributes))
+        let totals = totals.include_objects(snapshot.objects.iter().map(|(_, stat)| stat));
+        Ok(FileTotals { size: snapshot.size, ..totals }.complete_attributes(attributes))
     }
 }

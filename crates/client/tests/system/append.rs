@@ -223,3 +223,36 @@ async fn an_overflow_is_copied_up_to_the_lowest_of_many_truncates() {
         assert_eq!(read_runs(&second).await, [(1, kept_length), (0, 3 * UNIT - kept_length)]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn reads_and_sizes_end_with_a_whole_record() {
+    const RECORD_LENGTH: u64 = 5 * UNIT / 2 + 1;
+    for stripe_count in 1..=4 {
+        let cluster = Cluster::start().await;
+        let [(client, _), (observer, link)] = [(); 2].map(|()| cluster.start_client(WaitPolicy::Timeout));
+        let (file, observed) = (open_striped(&client, stripe_count).await, open_striped(&observer, 1).await);
+        let mut request_count = 0;
+        link.set_interceptor(move |_| {
+            request_count += 1;
+            Fault::Delay(Duration::from_millis(request_count * request_count % 17))
+        });
+        let append_records = async {
+            for index in 0..40 {
+                file.append_data(create_data(1, RECORD_LENGTH)).await.unwrap();
+                sleep(Duration::from_millis(index % 4 * 9)).await;
+            }
+        };
+        let check_ends = async |call_name: &str| {
+            let mut end = 0;
+            while end < 40 * RECORD_LENGTH {
+                end = match call_name {
+                    "read" => end + observed.read_at(end, usize::MAX).await.unwrap().len() as u64,
+                    "size" => observed.get_size().await.unwrap(),
+                    _ => observed.get_attributes().await.unwrap().size,
+                };
+                assert_eq!(end % RECORD_LENGTH, 0, "call={call_name} stripe_count={stripe_count} end={end}");
+            }
+        };
+        tokio::join!(append_records, check_ends("read"), check_ends("size"), check_ends("stat"));
+    }
+}

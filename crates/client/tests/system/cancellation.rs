@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stripefs_client::*;
 use stripefs_protocol::metadata::{MetadataRequest, NamespaceRequest};
-use stripefs_protocol::storage::StorageRequest;
+use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -213,11 +213,22 @@ async fn closing_the_client_completes_a_truncate_that_was_sent() {
 async fn closing_the_client_completes_an_append_across_stripe_units() {
     for drops_append in [true, false] {
         let cluster = Cluster::start().await;
-        let (client, file, _, other) = open_twice(&cluster).await;
+        let (client, file, link, other) = open_twice(&cluster).await;
+        let (sender, mut copies) = tokio::sync::mpsc::unbounded_channel();
+        link.set_interceptor(move |request| {
+            if let Request::Storage(StorageRequest::Mutate(Mutate {
+                operation: Operation::CopyOverflow { .. },
+                ..
+            })) = request
+            {
+                _ = sender.send(());
+            }
+            Fault::None
+        });
         let mut append = Box::pin(file.append_data(create_data(2, 32 * UNIT)));
         tokio::select! {
-            _ = &mut append => panic!("the append ended before its first part was visible"),
-            () = async { while other.get_size().await == Ok(10) {} } => {}
+            _ = &mut append => panic!("the append ended before its first part was stored"),
+            _ = copies.recv() => {}
         }
         let unpolled_append = (!drops_append).then_some(append);
         client.close().await.unwrap();

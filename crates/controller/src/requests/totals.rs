@@ -20,8 +20,8 @@ fn create_request(file: FileId) -> GetLayout {
 }
 
 impl Controller {
-    /// Omits lost objects. Returns `None` if another object fails.
-    async fn stat_objects(&self, grant: &LayoutGrant) -> Option<FileTotals> {
+    /// Omits lost objects. Returns `None` if another object fails, and otherwise also whether the size may lie within an append.
+    async fn stat_objects(&self, grant: &LayoutGrant) -> Option<(FileTotals, bool)> {
         let LayoutGrant { capability, size, backed_bytes, modification_time, change_time, .. } = *grant;
         // IDs ascend, so the layout's objects are newer than those that they replaced.
         let first_object = grant.layout.list_objects().min();
@@ -32,10 +32,14 @@ impl Controller {
             self.call_storage(primary.address, Lane::Control, StatObject { access })
         });
         let stats = try_join_all(Vec::from_iter(calls)).await.ok()?;
-        Some(
-            FileTotals { size, stored_bytes: backed_bytes, modification_time, change_time }
-                .include_objects(&stats),
-        )
+        let totals = FileTotals { size, stored_bytes: backed_bytes, modification_time, change_time }
+            .include_objects(&stats);
+        let is_unit_end =
+            grant.layout.get_unit(totals.size).is_some_and(|unit| unit.range.start == totals.size);
+        Some((
+            totals,
+            is_unit_end && stats.iter().any(|stat| stat.attributes.append_end >= totals.size.max(1)),
+        ))
     }
 
     /// Returns the data of `file` without copies and parities, or `None` unless all of its objects answer in time.
@@ -43,7 +47,7 @@ impl Controller {
         let measurement = async {
             match self.get_layout(&create_request(file)).await {
                 Err(MetadataError::File(FileError::StaleHandle)) => Some(0),
-                result => Some(self.stat_objects(&result.ok()?).await?.stored_bytes),
+                result => Some(self.stat_objects(&result.ok()?).await?.0.stored_bytes),
             }
         };
         self.runtime.run_with_timeout(MAX_WAIT, measurement).await.ok()?
@@ -63,8 +67,8 @@ impl Controller {
                 {
                     return None;
                 }
-                if let Some(totals) = self.stat_objects(&grant).await {
-                    return Some(totals);
+                if let Some((totals, may_split_append)) = self.stat_objects(&grant).await {
+                    return (!may_split_append).then_some(totals);
                 }
             }
         };
