@@ -281,7 +281,8 @@ impl Filesystem for Dispatcher {
     ) {
         let (record, runner) = (self.file_system.record_running_write(handle), self.runner.clone());
         let (length, appends) = (data.len() as u32, open_flags.0 & libc::O_APPEND != 0);
-        let write = WriteRequest { handle, offset, data: Bytes::copy_from_slice(data), flags, appends };
+        let is_direct = open_flags.0 & libc::O_DIRECT != 0;
+        let write = WriteRequest { handle, offset, data: Bytes::copy_from_slice(data), flags, appends, is_direct };
         run!(self, request, reply, RequestClass::Write, |file_system, caller| {
             let _record = record;
             // A write-back has no owner.

@@ -1,7 +1,10 @@
 //! Runs each request as a task, and ends it early only for a process that is being killed.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, Request, RequestId};
@@ -87,6 +90,13 @@ impl Caller {
         self.request.process.get_or_init(|| main_thread);
     }
 
+    /// Returns whether this is a direct write whose process is gone, so that a successor may be running. An exit
+    /// sends no `FLUSH` for a file that only an `io_uring` instance has open.
+    pub(crate) fn is_orphaned_write(&self) -> bool {
+        self.request.write.get().is_some()
+            && self.request.process.get().is_some_and(|process| process.is_reaped())
+    }
+
     /// Runs `future` to its end, even if the caller is killed.
     pub(crate) async fn run_without_cancellation<T>(&self, future: impl Future<Output = T>) -> T {
         self.request.defers_cancellation.store(true, Ordering::Relaxed);
@@ -105,6 +115,34 @@ impl Caller {
             self.set_process(self.get_thread().find_main_thread()?);
         }
         Some(self.has_fatal_signal() || self.request.process.get()?.is_process_exiting())
+    }
+
+    /// Returns `None` if the caller is killed, once nothing that `operation` has sent can take effect any more.
+    async fn run_until_killed<T>(
+        &self,
+        client: &Client,
+        class: RequestClass,
+        operation: impl Future<Output = T>,
+    ) -> Option<T> {
+        let is_orphaned = &AtomicBool::new(false);
+        let operation = async move {
+            let mut operation = pin!(operation);
+            // Each poll can send another attempt.
+            poll_fn(|context| {
+                is_orphaned.store(self.is_orphaned_write(), Ordering::Relaxed);
+                if is_orphaned.load(Ordering::Relaxed) {
+                    Poll::Pending
+                } else {
+                    operation.as_mut().poll(context)
+                }
+            })
+            .await
+        };
+        let mut kill = pin!(self.wait_for_kill(class));
+        let cancellation = poll_fn(|context| {
+            if is_orphaned.load(Ordering::Relaxed) { Poll::Ready(()) } else { kill.as_mut().poll(context) }
+        });
+        client.run_until_cancelled(operation, cancellation).await
     }
 
     /// The kernel sends no interrupt for an asynchronous read or write, and its process can exit without it.
@@ -221,17 +259,20 @@ impl RequestRunner {
     }
 
     /// Returns once the running direct writes to `node` have taken effect or never can: those of `owner`, or
-    /// else the asynchronous ones of the caller's process.
+    /// else the asynchronous ones of the caller's process. An exiting `owner` waits for its writes to all files,
+    /// because `node` may be their lock file, or the only file for which it has a descriptor.
     /// The kernel lets a process release its locks and exit while its asynchronous writes are running.
     pub(crate) async fn wait_for_writes(&self, caller: &Caller, node: INodeNo, owner: Option<LockOwner>) {
         self.last_barrier_id.fetch_max(caller.request_id, Ordering::SeqCst);
         let is_selected = |request: &&Arc<RunningRequest>| {
-            request
-                .write
-                .get()
-                .is_some_and(|write| write.0 == node && owner.is_none_or(|owner| write.1 == owner))
+            request.write.get().is_some_and(|write| owner.map_or(write.0 == node, |owner| write.1 == owner))
         };
         let mut writes = Vec::from_iter(self.requests.lock().values().filter(is_selected).cloned());
+        let has_node =
+            |request: &Arc<RunningRequest>| request.write.get().is_some_and(|write| write.0 == node);
+        if !writes.iter().all(has_node) && caller.is_process_exiting() != Some(true) {
+            writes.retain(has_node);
+        }
         if owner.is_none() && !writes.is_empty() {
             writes = Box::pin(select_asynchronous_writes(caller, node, writes)).await;
         }
@@ -271,7 +312,7 @@ impl RequestRunner {
         let operation = journal.record_call(Box::pin(operation(caller.clone())));
         let task = Box::pin(async move {
             // Once the process is gone, its change must not land on its successor's data.
-            let result = client.run_until_cancelled(operation, caller.wait_for_kill(class)).await;
+            let result = caller.run_until_killed(&client, class, operation).await;
             tracing::trace!(request = std::any::type_name::<F>(), duration = ?start_time.elapsed());
             reply.respond(result.unwrap_or(Err(Errno::EINTR)));
             // Until now, the kernel could have resent the request.

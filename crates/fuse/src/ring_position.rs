@@ -213,12 +213,10 @@ impl RingPosition {
     /// Blocks until the mount's `lseek` has returned, or waits for the inode lock.
     fn start_seek(self: Arc<Self>, advance: Advance, end: u64) -> io::Result<()> {
         let Advance { thread, descriptor, transfer, .. } = advance;
-        let process = thread.find_process();
         let ((id_sender, id_receiver), (result_sender, result_receiver)) = (mpsc::channel(), mpsc::channel());
         // Closing the copy sends a request, and a thread without descriptors cannot wake the runtime.
         let seek = move || {
-            let copy = retain_descriptors([])
-                .and_then(|()| copy_descriptor(process.ok_or(io::ErrorKind::NotFound)?, descriptor));
+            let copy = retain_descriptors([]).and_then(|()| copy_descriptor(thread, descriptor));
             _ = id_sender.send(Thread(get_thread_id()));
             let result = copy.as_ref().map_err(|error| error.kind().into()).and_then(|copy| {
                 let flags = rustix::fs::AtFlags::EMPTY_PATH | rustix::fs::AtFlags::STATX_DONT_SYNC;

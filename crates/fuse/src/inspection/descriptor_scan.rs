@@ -10,8 +10,22 @@ use rustc_hash::FxHashMap;
 
 use super::{Thread, ring, run_blocking};
 
-/// The start time and the result of a thread's latest scan.
-type SharedScan = tokio::sync::Mutex<Option<(Instant, Vec<i32>)>>;
+/// What a process has set up for asynchronous requests.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AsynchronousInterfaces {
+    /// The ring may have only a mapping, and no descriptor.
+    pub(crate) has_ring: bool,
+    pub(crate) has_aio_context: bool,
+}
+
+struct Scan {
+    start_time: Instant,
+    rings: Vec<i32>,
+    interfaces: Option<AsynchronousInterfaces>,
+}
+
+/// A thread's latest scan.
+type SharedScan = tokio::sync::Mutex<Option<Scan>>;
 
 /// The threads that are being inspected, by their ID.
 static SCANS: LazyLock<Mutex<FxHashMap<u32, Weak<SharedScan>>>> = LazyLock::new(Mutex::default);
@@ -26,18 +40,44 @@ fn acquire_scan(thread: Thread) -> Arc<SharedScan> {
     })
 }
 
-/// Runs `inspect`, which may block, with the ring descriptors from a scan that begins after this call.
-pub(super) async fn inspect_rings<T: Send + 'static>(
+/// Runs `inspect`, which may block, with a scan that begins after this call.
+async fn inspect_scan<T: Send + 'static>(
     thread: Thread,
-    inspect: impl FnOnce(&[i32]) -> Option<T> + Send + 'static,
+    inspect: impl FnOnce(&mut Scan) -> Option<T> + Send + 'static,
 ) -> Option<T> {
     let call_time = Instant::now();
     let mut scan = acquire_scan(thread).lock_owned().await;
     run_blocking(move || {
-        scan.take_if(|(start_time, _)| *start_time <= call_time);
-        let list_rings =
-            || thread.list_descriptors().filter(|descriptor| ring::is_ring(thread, *descriptor)).collect();
-        inspect(&scan.get_or_insert_with(|| (Instant::now(), list_rings())).1)
+        scan.take_if(|scan| scan.start_time <= call_time);
+        inspect(scan.get_or_insert_with(|| Scan {
+            start_time: Instant::now(),
+            rings:
+                thread.list_descriptors().filter(|descriptor| ring::is_ring(thread, *descriptor)).collect(),
+            interfaces: None,
+        }))
+    })
+    .await
+}
+
+/// Runs `inspect`, which may block, with the thread's ring descriptors.
+pub(super) async fn inspect_rings<T: Send + 'static>(
+    thread: Thread,
+    inspect: impl FnOnce(&[i32]) -> Option<T> + Send + 'static,
+) -> Option<T> {
+    inspect_scan(thread, |scan| inspect(&scan.rings)).await
+}
+
+pub(super) async fn find_interfaces(thread: Thread) -> Option<AsynchronousInterfaces> {
+    inspect_scan(thread, move |scan| {
+        if scan.interfaces.is_none() {
+            let mappings = std::fs::read(thread.find_path("maps")?).ok()?;
+            let mappings = String::from_utf8_lossy(&mappings);
+            scan.interfaces = Some(AsynchronousInterfaces {
+                has_ring: !scan.rings.is_empty() || mappings.contains(" anon_inode:[io_uring]\n"),
+                has_aio_context: mappings.contains(" /[aio]"),
+            });
+        }
+        scan.interfaces
     })
     .await
 }

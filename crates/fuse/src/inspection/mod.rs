@@ -16,10 +16,12 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
 use stripefs_client::FileId;
 
-use self::descriptor_scan::inspect_rings;
+pub(crate) use self::descriptor_scan::AsynchronousInterfaces;
+use self::descriptor_scan::{find_interfaces, inspect_rings};
 pub(crate) use self::ring::{EntryId, RingEntry, RingScan, are_rings_enabled};
 use self::status::ThreadStatus;
 use self::system_call::SystemCall;
@@ -30,6 +32,8 @@ pub(crate) type Device = (u32, u32);
 const APPEND_FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
 /// A thread that runs for longer is not about to wait for its request, or gets no processor.
 const SLEEP_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a thread that may poll for a completion. The wait continues while it gets no processor.
+const PREEMPTION_TIMEOUT: Duration = Duration::from_millis(1);
 
 /// `PF_EXITING` and `PF_IO_WORKER`, in the flags of proc_pid_stat(5).
 const EXITING_FLAG: u32 = 4;
@@ -152,6 +156,12 @@ impl Thread {
         self.find_directory().is_some_and(|directory| is_exiting(&directory))
     }
 
+    /// Returns whether this main thread's process has exited, and its parent has learned of that.
+    pub(crate) fn is_reaped(self) -> bool {
+        Pid::from_raw(self.0 as i32)
+            .is_some_and(|id| rustix::process::test_kill_process(id) == Err(Errno::SRCH))
+    }
+
     /// Returns whether all threads of this main thread's process have begun to exit.
     pub(crate) fn is_process_exiting(self) -> bool {
         let list_threads =
@@ -233,13 +243,10 @@ impl Thread {
 
     pub(crate) async fn find_origin(self, transfer: Transfer) -> Option<Origin> {
         let call = SystemCall::read(self, Duration::ZERO).await;
+        if let Some(uses_position) = call.as_ref().and_then(|call| self.match_plain_call(call, transfer)) {
+            return Some(Origin::Call { uses_position });
+        }
         match (&call, transfer.direction) {
-            (Some(SystemCall::Read { descriptor, uses_position, .. }), Direction::Read)
-            | (Some(SystemCall::Write { descriptor, uses_position, .. }), Direction::Write)
-                if self.has_descriptor(*descriptor, transfer) =>
-            {
-                return Some(Origin::Call { uses_position: *uses_position });
-            }
             // A read at the end of the file sends no request, so its entry would match this one.
             (Some(SystemCall::Splice), Direction::Read) if transfer.is_at_old_position => {
                 return Some(Origin::Call { uses_position: false });
@@ -252,6 +259,30 @@ impl Thread {
             || self.read_state()?.1 & IO_WORKER_FLAG != 0;
         let rings = inspect_rings(self, move |rings| ring::scan_rings(self, rings, transfer)).await;
         Some(Origin::Unidentified { rings, is_ring_call })
+    }
+
+    pub(crate) async fn find_interfaces(self) -> AsynchronousInterfaces {
+        find_interfaces(self).await.unwrap_or_default()
+    }
+
+    /// Returns whether the thread's call uses the file position, if that call can have sent the request. Unlike
+    /// [`Self::find_origin`], it waits for a thread that was preempted before it could sleep.
+    pub(crate) async fn find_position_use(self, transfer: Transfer) -> Option<bool> {
+        match SystemCall::read(self, PREEMPTION_TIMEOUT).await? {
+            SystemCall::Splice | SystemCall::Submit(_) => Some(false),
+            call => self.match_plain_call(&call, transfer),
+        }
+    }
+
+    /// Returns whether `call` uses the file position, if it reads or writes the file as `transfer` does.
+    fn match_plain_call(self, call: &SystemCall, transfer: Transfer) -> Option<bool> {
+        match (call, transfer.direction) {
+            (SystemCall::Read { descriptor, uses_position, .. }, Direction::Read)
+            | (SystemCall::Write { descriptor, uses_position, .. }, Direction::Write) => {
+                self.has_descriptor(*descriptor, transfer).then_some(*uses_position)
+            }
+            _ => None,
+        }
     }
 
     /// Returns whether the thread has descriptors of the file, none of which is positioned at the request's offset.
@@ -329,10 +360,15 @@ async fn run_blocking<T: Send + 'static>(read: impl FnOnce() -> Option<T> + Send
     tokio::task::spawn_blocking(read).await.ok()?
 }
 
-/// Returns a descriptor of the open file description that `process` has as `descriptor`.
-pub(crate) fn copy_descriptor(process: Pid, descriptor: i32) -> std::io::Result<OwnedFd> {
-    let process = rustix::process::pidfd_open(process, PidfdFlags::empty())?;
-    Ok(rustix::process::pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())?)
+/// Returns a descriptor of the open file description that `thread` has as `descriptor`.
+pub(crate) fn copy_descriptor(thread: Thread, descriptor: i32) -> std::io::Result<OwnedFd> {
+    /// `PIDFD_THREAD` (Linux 6.9). The main thread may have exited, or have another descriptor table.
+    const THREAD_FLAG: PidfdFlags = PidfdFlags::from_bits_retain(libc::O_EXCL as u32);
+    let (thread, process) =
+        Pid::from_raw(thread.0 as i32).zip(thread.find_process()).ok_or(std::io::ErrorKind::NotFound)?;
+    let owner = rustix::process::pidfd_open(thread, THREAD_FLAG)
+        .or_else(|_| rustix::process::pidfd_open(process, PidfdFlags::empty()))?;
+    Ok(rustix::process::pidfd_getfd(owner, descriptor, PidfdGetfdFlags::empty())?)
 }
 
 /// Returns the device and the inode number of `path`, without a request for its attributes.

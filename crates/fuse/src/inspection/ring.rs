@@ -192,7 +192,7 @@ pub(super) fn scan_rings(thread: Thread, ring_descriptors: &[i32], transfer: Tra
     };
     for &descriptor in ring_descriptors {
         // The process may have closed the ring, and mapping a file of this mount would send a request.
-        let ring = match copy_descriptor(thread.find_process()?, descriptor) {
+        let ring = match copy_descriptor(thread, descriptor) {
             Ok(ring) if is_ring(Thread(std::process::id()), ring.as_raw_fd()) => ring,
             Err(error) if error.raw_os_error() != Some(libc::EBADF) => return None,
             _ => continue,

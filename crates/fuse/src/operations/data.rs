@@ -29,6 +29,8 @@ pub(crate) struct WriteRequest {
     pub(crate) flags: WriteFlags,
     /// The descriptor has `O_APPEND` now, which `fcntl` can change.
     pub(crate) appends: bool,
+    /// The same for `O_DIRECT`.
+    pub(crate) is_direct: bool,
 }
 
 impl FileSystem {
@@ -52,7 +54,7 @@ impl FileSystem {
             .map(ByteChain::from);
         }
         let transfer = open_file.describe_transfer(Direction::Read, offset, length as u64);
-        let location = self.locate_transfer(caller, &open_file, transfer).await?;
+        let location = self.locate_transfer(caller, &open_file, transfer, false).await?;
         open_file
             .inode
             .wait_for_deferred_pages(location.offset..location.offset.saturating_add(length as u64))
@@ -67,7 +69,7 @@ impl FileSystem {
     }
 
     pub(crate) async fn write(&self, caller: &Caller, request: WriteRequest) -> Result<()> {
-        let WriteRequest { handle, offset, data, flags, appends } = request;
+        let WriteRequest { handle, offset, data, flags, appends, is_direct } = request;
         let open_file = self.files.get(handle)?;
         let OpenFile { file, inode, .. } = &*open_file;
         if flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
@@ -94,7 +96,7 @@ impl FileSystem {
             write.complete_write(start..start + length).await;
             return Ok(());
         }
-        let location = self.locate_transfer(caller, &open_file, transfer).await?;
+        let location = self.locate_transfer(caller, &open_file, transfer, is_direct).await?;
         let start = location.offset;
         let write_data = async {
             if start != offset {

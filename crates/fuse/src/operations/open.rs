@@ -12,7 +12,7 @@ use stripefs_handover::Record;
 use stripefs_protocol::page_lease::WHOLE_FILE;
 use tokio::runtime::Handle;
 
-use super::{FileSystem, Result};
+use super::{FileSystem, Result, TransferHistory};
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::handles::{FileRecord, OpenFile};
 use crate::inspection::Thread;
@@ -168,7 +168,9 @@ impl FileSystem {
         _ = self.release(handle);
         let (client_handle, opener) =
             (file.get_handle_number().map_err(to_errno)?, (caller.thread_id, caller.uid));
-        let value = FileRecord { handle: handle.0, client_handle, flags: flags.0, opener };
+        let process_id =
+            is_writable(flags).then(|| Some(caller.get_thread().find_main_thread()?.0)).flatten();
+        let value = FileRecord { handle: handle.0, client_handle, flags: flags.0, opener, process_id };
         self.register_file(file, self.store.insert(&value), &value);
         Ok(handle)
     }
@@ -192,7 +194,7 @@ impl FileSystem {
             inode,
             access_mode,
             usage,
-            transfers: Default::default(),
+            transfers: TransferHistory::new(value.process_id.map(Thread)),
             aborted_write: Default::default(),
             position,
         };

@@ -28,6 +28,10 @@ struct State {
     inspected_end: u64,
     /// The ID of each recent caller, and the main thread of its process.
     threads: Vec<(u32, Option<Thread>)>,
+    /// The main thread of the process that has opened a writable handle.
+    opener: Option<Thread>,
+    /// Inspecting each of those would scan the caller's descriptors.
+    has_asynchronous_requests: bool,
     /// The descriptor that the latest `io_uring` entry has named.
     ring_descriptor: Option<i32>,
     has_used_position: bool,
@@ -36,6 +40,8 @@ struct State {
     /// The offset of an `io_uring` request whose entry was unreadable. If that had the offset -1, the position
     /// should no longer be here.
     unverified_position: Option<u64>,
+    /// The same for the latest read and the latest write that more likely had an explicit offset.
+    assumed_offsets: [Option<u64>; 2],
 }
 
 /// Selects the requests of one handle whose caller is inspected, which takes as long as a cached read.
@@ -60,6 +66,8 @@ enum OffsetSource {
     RingPosition(RingEntry),
     /// An `io_uring` entry whose slot was reused, or whose ring has no descriptor.
     UnreadableEntry,
+    /// Linux AIO, or an unreadable entry of the same process.
+    AioOrUnreadableEntry,
     UninspectableCaller,
 }
 
@@ -71,13 +79,20 @@ impl State {
 }
 
 impl TransferHistory {
-    fn find_suspicion(&self, thread: Thread, offset: u64) -> Option<Suspicion> {
+    pub(super) fn new(opener: Option<Thread>) -> Self {
+        Self(Mutex::new(State { opener, ..State::default() }))
+    }
+
+    /// With `O_DIRECT`, `io_uring` sends a write from the submitting thread, between that thread's plain calls.
+    fn find_suspicion(&self, thread: Thread, offset: u64, is_direct_write: bool) -> Option<Suspicion> {
         let state = self.0.lock();
         let is_new_thread = state.threads.iter().all(|(id, _)| *id != thread.0);
         if state.run.contains(&offset) {
             return Some(Suspicion::Repetition { was_inspected: offset < state.inspected_end });
         }
-        let is_unverified = state.unverified_position.is_some() && !state.has_used_explicit_offsets;
+        let is_unverified = state.unverified_position.is_some() && !state.has_used_explicit_offsets
+            || state.assumed_offsets.contains(&Some(offset))
+            || is_direct_write && !state.has_asynchronous_requests;
         let (is_suspect, descriptor) =
             (is_new_thread || state.has_used_position || is_unverified, state.ring_descriptor);
         drop(state);
@@ -120,6 +135,7 @@ impl OpenFile {
 
     async fn find_offset_source(&self, caller: &Caller, transfer: Transfer) -> OffsetSource {
         let thread = caller.get_thread();
+        let mut unreadable_source = OffsetSource::UnreadableEntry;
         let (rings, is_ring_call) = match thread.find_origin(transfer).await {
             Some(Origin::Call { uses_position: true }) => return OffsetSource::Position,
             Some(Origin::Call { uses_position: false }) => return OffsetSource::Explicit,
@@ -127,6 +143,7 @@ impl OpenFile {
             None if thread.has_exited() => (None, false),
             None => return OffsetSource::UninspectableCaller,
         };
+        self.transfers.0.lock().has_asynchronous_requests |= is_ring_call;
         if transfer.direction == Direction::Read {
             self.inode.record_asynchronous_read();
         }
@@ -145,10 +162,11 @@ impl OpenFile {
                 caller.request_id,
                 is_from_ring,
             );
-            let mut state = self.transfers.0.lock();
-            state.has_used_explicit_offsets |= rings.has_explicit_offsets;
+            self.transfers.0.lock().has_used_explicit_offsets |= rings.has_explicit_offsets;
             match selection {
                 Ok(Some(entry)) => {
+                    let mut state = self.transfers.0.lock();
+                    state.has_asynchronous_requests = true;
                     state.ring_descriptor = entry.descriptor;
                     state.has_used_position |= entry.uses_position;
                     return if entry.uses_position {
@@ -157,7 +175,19 @@ impl OpenFile {
                         OffsetSource::Explicit
                     };
                 }
-                Ok(None) if !is_ring_call => return OffsetSource::Explicit,
+                Ok(None) if !is_ring_call => {
+                    let interfaces = thread.find_interfaces().await;
+                    if interfaces.has_aio_context {
+                        self.transfers.0.lock().has_asynchronous_requests = true;
+                        unreadable_source = OffsetSource::AioOrUnreadableEntry;
+                    }
+                    if !interfaces.has_ring {
+                        return OffsetSource::Explicit;
+                    }
+                    if let Some(uses_position) = thread.find_position_use(transfer).await {
+                        return if uses_position { OffsetSource::Position } else { OffsetSource::Explicit };
+                    }
+                }
                 Ok(None) => {}
                 Err(AmbiguousEntries) => return OffsetSource::UnreadableEntry,
             }
@@ -169,7 +199,7 @@ impl OpenFile {
             // Linux AIO outlives its thread, whereas an exit cancels what `io_uring` has not started.
             OffsetSource::Explicit
         } else {
-            OffsetSource::UnreadableEntry
+            unreadable_source
         }
     }
 }
@@ -225,30 +255,47 @@ impl FileSystem {
         caller: &Caller,
         open_file: &OpenFile,
         transfer: Transfer,
+        is_direct_write: bool,
     ) -> Result<Location> {
         let thread = caller.get_thread();
         let mut location = Location { offset: transfer.offset, is_inspected: false, advance: None };
-        let suspicion = open_file.transfers.find_suspicion(thread, transfer.offset);
+        let suspicion = open_file.transfers.find_suspicion(thread, transfer.offset, is_direct_write);
         let main_thread = open_file.transfers.find_main_thread(thread);
-        if let Some(main_thread) = main_thread {
+        // A request names only its thread, which may be gone before the mount reads it.
+        let find_opener = || {
+            let opener = open_file.transfers.0.lock().opener;
+            opener.filter(|_| transfer.direction == Direction::Write && thread.has_exited())
+        };
+        if let Some(main_thread) = main_thread.or_else(find_opener) {
             caller.set_process(main_thread);
+        }
+        if caller.is_orphaned_write() {
+            return Err(Errno::EINTR);
         }
         let Some(suspicion) = suspicion else { return Ok(location) };
         let source = Box::pin(open_file.find_offset_source(caller, transfer)).await;
         open_file.transfers.record_thread(thread, main_thread);
         location.is_inspected =
             !matches!(source, OffsetSource::UnreadableEntry | OffsetSource::UninspectableCaller);
-        let (has_used_position, has_only_explicit_offsets, is_unverified) = {
-            let state = open_file.transfers.0.lock();
+        let (has_used_position, has_only_explicit_offsets, is_unverified, is_assumed) = {
+            let mut state = open_file.transfers.0.lock();
+            let assumed_offset = &mut state.assumed_offsets[transfer.direction as usize];
+            let is_assumed = *assumed_offset == Some(transfer.offset);
+            if matches!(source, OffsetSource::UnreadableEntry | OffsetSource::AioOrUnreadableEntry)
+                && !self.admits_uninspectable_callers
+            {
+                *assumed_offset = Some(transfer.offset);
+            }
             (
                 state.has_used_position,
                 state.has_only_explicit_offsets(),
                 state.unverified_position == Some(transfer.offset),
+                is_assumed,
             )
         };
         let repeats_uninspected_bytes = suspicion == Suspicion::Repetition { was_inspected: false };
         let reason = match source {
-            OffsetSource::Explicit => return Ok(location),
+            OffsetSource::Explicit | OffsetSource::AioOrUnreadableEntry => return Ok(location),
             OffsetSource::Position if open_file.position.lacks_advance(transfer.offset) => {
                 "the worker was replaced before it had advanced the position"
             }
@@ -262,7 +309,7 @@ impl FileSystem {
             {
                 return Ok(location);
             }
-            _ if is_unverified && !has_only_explicit_offsets => {
+            _ if is_assumed || is_unverified && !has_only_explicit_offsets => {
                 "an unreadable entry may have used this position before"
             }
             OffsetSource::Position => return Ok(location),
@@ -320,7 +367,7 @@ mod tests {
     fn new_threads_and_repetitions_are_inspected() {
         let history = TransferHistory::default();
         let transfer = |thread_id, range: Range<u64>| {
-            let suspicion = history.find_suspicion(Thread(thread_id), range.start);
+            let suspicion = history.find_suspicion(Thread(thread_id), range.start, false);
             history.record_thread(Thread(thread_id), None);
             history.record_transfer(range, suspicion.is_some());
             suspicion

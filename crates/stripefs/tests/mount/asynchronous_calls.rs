@@ -1,15 +1,18 @@
 //! `io_uring` and Linux AIO requests, for which the kernel sends no interrupt, in outages and beside exits.
 
 use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
+use io_uring::{IoUring, opcode, types};
 use libc::{F_OFD_SETLK, F_UNLCK, F_WRLCK, SYS_io_getevents, SYS_io_uring_enter};
 use rustix::fs::{FlockOperation, flock};
 
 use crate::support::*;
 use crate::system_calls::*;
 use crate::threads::*;
-use crate::workers::{run_with_cluster, run_with_mounts};
+use crate::workers::{MOUNT, run_with_cluster, run_with_mounts};
 
 /// Returns once the mount has read a request that it has not answered.
 pub fn wait_for_running_request(cluster: &TestCluster) {
@@ -33,7 +36,7 @@ fn ring_write_takes_no_effect_after_its_process_has_exited_or_its_lock_is_releas
         let child =
             ChildProcess::start_blocked(SYS_io_uring_enter, || _ = write_with_ring(&killed, 0, b"new", 0));
         let file = unlocked.try_clone().unwrap();
-        let writer = spawn_blocked_thread(SYS_io_uring_enter, move || write_with_ring(&file, 1, b"new", 0));
+        let writer = spawn_blocked_thread(SYS_io_uring_enter, move || write_with_ring(&file, 0, b"new", 0));
         wait_for_running_request(cluster);
         let unlock =
             std::thread::spawn(move || control_lock(&unlocked, F_OFD_SETLK, F_UNLCK, 0..0).map(|_| unlocked));
@@ -47,6 +50,58 @@ fn ring_write_takes_no_effect_after_its_process_has_exited_or_its_lock_is_releas
         assert_eq!((read_content(&successor), is_locked), (b"old data".into(), true));
         assert_eq!(writer.handle.join().unwrap().unwrap(), 3);
         unlock.join().unwrap().unwrap();
+    });
+}
+
+/// Starts a process that has the file `data` open only in a ring, and `other_name` with a descriptor. After
+/// `inject_fault` the process submits an overwrite, and is killed. Returns the content once that write has ended.
+fn kill_registered_writer<T>(
+    cluster: &TestCluster,
+    other_name: Option<&str>,
+    inject_fault: impl FnOnce() -> T,
+    end_fault: impl FnOnce(T),
+) -> Vec<u8> {
+    fs::write(cluster.get_path(0, "data"), "old").unwrap();
+    let (mut reader, mut writer) = std::io::pipe().unwrap();
+    let child = ChildProcess::start_blocked(libc::SYS_read, || {
+        let _other_file = other_name.map(|name| cluster.open_file(0, name));
+        let file = open_with_flags(&cluster.get_path(0, "data"), libc::O_WRONLY | libc::O_DIRECT);
+        file.write_all_at(b"old", 0).unwrap();
+        flock(&file, FlockOperation::LockExclusive).unwrap();
+        poll_file(&file);
+        let mut ring = IoUring::new(1).unwrap();
+        ring.submitter().register_files(&[file.as_raw_fd()]).unwrap();
+        drop(file);
+        reader.read_exact(&mut [0]).unwrap();
+        _ = run_in_ring(&mut ring, opcode::Write::new(types::Fixed(0), b"new".as_ptr(), 3).build());
+    });
+    let fault = inject_fault();
+    writer.write_all(&[0]).unwrap();
+    child.wait_until_blocked(SYS_io_uring_enter);
+    child.kill_and_wait();
+    end_fault(fault);
+    // The request keeps its file open, and so locked, until it ends.
+    let successor = cluster.open_file(1, "data");
+    flock(&successor, FlockOperation::LockExclusive).unwrap();
+    read_content(&successor)
+}
+
+#[test]
+fn exit_waits_for_a_ring_write_to_another_file() {
+    run_with_cluster("defaults", |cluster| {
+        assert_eq!(
+            kill_registered_writer(cluster, Some("log"), || pause_storage_servers(cluster), drop),
+            b"old"
+        );
+    });
+}
+
+#[test]
+fn ring_write_is_not_sent_after_its_process_has_exited() {
+    run_with_cluster("defaults", |cluster| {
+        let (pause, resume) =
+            (|| cluster.pause_node(MOUNT).unwrap(), |()| cluster.resume_node(MOUNT).unwrap());
+        assert_eq!(kill_registered_writer(cluster, None, pause, resume), b"old");
     });
 }
 

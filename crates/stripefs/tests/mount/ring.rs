@@ -169,6 +169,44 @@ fn reused_slot_neither_loses_a_write_at_the_position_nor_fails_explicit_offsets(
 }
 
 #[test]
+fn write_overwrites_no_unreadable_entry_that_resembles_one_with_an_explicit_offset() {
+    crate::workers::run_with_mounts(1, "defaults", |cluster| {
+        for has_explicit_offsets in [false, true] {
+            let path = cluster.get_path(0, has_explicit_offsets.to_string());
+            fs::write(&path, "........").unwrap();
+            let (mut file, mut ring) =
+                (open_with_flags(&path, libc::O_WRONLY | libc::O_DIRECT), IoUring::new(1).unwrap());
+            poll_file(&file);
+            if has_explicit_offsets {
+                run_in_ring(&mut ring, build_write(&file, 7, b".").build()).unwrap();
+            }
+            // The mount finds the slot reused, and the thread in another call.
+            cluster.pause_node(crate::workers::MOUNT).unwrap();
+            for request in [build_write(&file, POSITION, b"head").build(), opcode::Nop::new().build()] {
+                // SAFETY: the buffer is static.
+                unsafe { ring.submission().push(&request) }.unwrap();
+                ring.submit().unwrap();
+            }
+            cluster.resume_node(crate::workers::MOUNT).unwrap();
+            wait_until("both requests complete", || ring.completion().len() == 2);
+            assert_eq!(ring.completion().map(|entry| entry.result()).sum::<i32>(), 4);
+            assert_eq!(get_errno(file.write(b"body")), libc::EOPNOTSUPP);
+            assert_eq!(fs::read(&path).unwrap(), b"head....");
+        }
+    });
+}
+
+#[test]
+fn first_ring_write_between_plain_writes_advances_the_position() {
+    let directory = SharedDirectory::create();
+    let mut file = open_direct(&directory.get_path(0, "file"));
+    file.write_all(b"first").unwrap();
+    assert_eq!(write_with_ring(&file, POSITION, b"ring", 0).unwrap(), 4);
+    file.write_all(b"end").unwrap();
+    assert_eq!(read_content(&file), b"firstringend");
+}
+
+#[test]
 fn ring_truncate_changes_the_size() {
     let directory = SharedDirectory::create();
     let [local, remote] = directory.open_on_both_mounts("file");

@@ -85,6 +85,13 @@ fn run_ring_request(request: squeue::Entry, uses_worker: bool) -> io::Result<usi
     run_in_ring(&mut IoUring::new(1)?, request.flags(flags))
 }
 
+/// The first submission on a mount waits for the answer to a `poll`, unless this call has preceded it.
+pub fn poll_file(file: &File) {
+    let mut entry = libc::pollfd { fd: file.as_raw_fd(), events: libc::POLLOUT, revents: 0 };
+    // SAFETY: the array has one entry.
+    assert_eq!(unsafe { libc::poll(&raw mut entry, 1, 0) }, 1);
+}
+
 pub fn run_in_ring(ring: &mut IoUring, request: squeue::Entry) -> io::Result<usize> {
     // SAFETY: the kernel validates the buffer's address, and the buffer outlives this call.
     unsafe { ring.submission().push(&request) }.unwrap();

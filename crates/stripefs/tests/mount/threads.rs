@@ -80,8 +80,13 @@ impl ChildProcess {
             unsafe { libc::_exit(0) }
         }
         let child = Self(rustix::process::Pid::from_raw(id));
-        wait_until("the child sleeps in its system call", || get_wait_reason(id, system_call).is_some());
+        child.wait_until_blocked(system_call);
         child
+    }
+
+    pub fn wait_until_blocked(&self, system_call: i64) {
+        let id = self.0.unwrap().as_raw_pid();
+        wait_until("the child sleeps in its system call", || get_wait_reason(id, system_call).is_some());
     }
 
     pub fn kill_and_wait(mut self) {
