@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use super::Thread;
 
 /// The default of `fs.fuse.max_pages_limit`.
-pub(super) const REQUEST_PAGE_COUNT: u64 = 256;
+pub(crate) const REQUEST_PAGE_COUNT: u64 = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Buffer {

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use super::{Thread, ring, run_blocking};
 
 /// What a process has set up for asynchronous requests.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct AsynchronousInterfaces {
     /// The ring may have only a mapping, and no descriptor.
     pub(crate) has_ring: bool,

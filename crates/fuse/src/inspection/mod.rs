@@ -20,6 +20,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
 use stripefs_client::FileId;
 
+pub(crate) use self::buffers::REQUEST_PAGE_COUNT;
 pub(crate) use self::descriptor_scan::AsynchronousInterfaces;
 use self::descriptor_scan::{find_interfaces, inspect_rings};
 pub(crate) use self::ring::{EntryId, RingEntry, RingScan, are_rings_enabled};

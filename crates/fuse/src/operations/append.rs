@@ -8,7 +8,7 @@ use stripefs_client::{Bytes, File};
 
 use super::Result;
 use crate::convert::to_errno;
-use crate::inspection::{Origin, Transfer, WriteCall};
+use crate::inspection::{AsynchronousInterfaces, Origin, Transfer, WriteCall};
 use crate::kernel_inode::{PendingWrite, WritePosition};
 use crate::request::Caller;
 
@@ -33,7 +33,14 @@ pub(super) async fn find_placement(
     }
     // Boxed to keep the future of a parallel write small.
     Box::pin(async {
-        let call = caller.get_thread().find_write_call(transfer).await;
+        let thread = caller.get_thread();
+        // The thread of an asynchronous write with `RWF_NOAPPEND` is in a later call by now, which may be an append.
+        if write.position == WritePosition::Inside
+            && (thread.find_interfaces().await != AsynchronousInterfaces::default() || thread.has_exited())
+        {
+            return Ok(Placement::AtOffset);
+        }
+        let call = thread.find_write_call(transfer).await;
         let appends = call.map(|call| {
             call.flags & libc::RWF_APPEND != 0 || has_append_flag && call.flags & libc::RWF_NOAPPEND == 0
         });
@@ -42,7 +49,7 @@ pub(super) async fn find_placement(
             return Ok(if is_ambiguous { Placement::Ambiguous } else { Placement::AtOffset });
         }
         // The offset is that of an inflated size only by the program's choice.
-        if appends == Some(false) && caller.get_thread().find_origin(transfer).await == Some(Origin::Call { uses_position: false }) {
+        if appends == Some(false) && thread.find_origin(transfer).await == Some(Origin::Call { uses_position: false }) {
             return Err(Errno::EFBIG);
         }
         let is_append = appends.unwrap_or(has_append_flag);

@@ -117,3 +117,37 @@ fn no_append_flag_overrides_an_append_descriptor() {
         }
     }
 }
+
+#[test]
+fn asynchronous_overwrite_is_not_taken_for_the_append_that_follows_it() {
+    use std::os::fd::AsRawFd;
+
+    use io_uring::{IoUring, opcode, types};
+
+    static OVERWRITE: [u8; 512] = [b'B'; 512];
+    let directory = SharedDirectory::create();
+    let append =
+        |file: &File, data| pwritev2(file, &[IoSlice::new(data)], 0, ReadWriteFlags::APPEND).unwrap();
+    let mut ring = IoUring::new(1).unwrap();
+    for index in 0..30 {
+        let (open_flag, write_flag) =
+            if index % 3 == 0 { (libc::O_APPEND, libc::RWF_NOAPPEND) } else { (0, 0) };
+        let writer = open_file(&directory.get_path(index % 2, &index.to_string()));
+        let file = open_with_flags(
+            &directory.get_path(0, &index.to_string()),
+            libc::O_RDWR | libc::O_DIRECT | open_flag,
+        );
+        append(&file, &[b'a'; 512]);
+        writer.write_all_at(&[b'b'; 512], 512).unwrap();
+        let write = opcode::Write::new(types::Fd(file.as_raw_fd()), OVERWRITE.as_ptr(), 512);
+        // SAFETY: the buffer is static.
+        unsafe { ring.submission().push(&write.offset(512).rw_flags(write_flag).build()) }.unwrap();
+        ring.submit().unwrap();
+        append(&file, &[b'c'; 512]);
+        wait_until("the overwrite completes", || !ring.completion().is_empty());
+        // Linux 6.9 has introduced `RWF_NOAPPEND`.
+        let is_refused = ring.completion().next().unwrap().result() == -libc::EOPNOTSUPP && write_flag != 0;
+        let blocks = Vec::from_iter(read_content(&writer).into_iter().step_by(512));
+        assert_eq!(blocks, if is_refused { b"abc" } else { b"aBc" }, "file {index}");
+    }
+}

@@ -84,11 +84,22 @@ impl CacheState {
     }
 
     pub(super) fn has_old_append_offsets(&self) -> bool {
-        self.append_offsets.sizes != self.get_current_append_offsets()
+        self.append_offsets.sizes != self.get_current_append_offsets() || self.has_old_continuation()
+    }
+
+    /// Returns whether the kernel's size has passed the end of the latest append.
+    pub(super) fn has_old_continuation(&self) -> bool {
+        self.append_offsets.continuation.is_some_and(|offset| !self.may_be_kernel_size(offset))
     }
 
     /// Requires that no append lies between its choice of an offset and its last request.
     pub(crate) fn retire_append_offsets(&mut self) {
+        self.append_offsets.continuation = None;
+        self.retire_old_sizes();
+    }
+
+    /// Requires that no append lies between its choice of an offset and its first request.
+    pub(super) fn retire_old_sizes(&mut self) {
         self.append_offsets.sizes = self.get_current_append_offsets();
         self.update_append_record();
     }

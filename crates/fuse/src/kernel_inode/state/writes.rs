@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use super::{CacheState, INFLATED_SIZE, LockHolder, ReplyKind, Version, Writer};
+use crate::inspection::REQUEST_PAGE_COUNT;
 
 /// Where a direct write begins, relative to the sizes at which the kernel may have placed an append.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,7 +153,9 @@ impl CacheState {
         if write.is_positional {
             return None;
         }
-        self.set_append_continuation(Some(write.range.end));
+        // A request that is not the last of its call has used all its pages, each for at least a byte.
+        let may_continue = write.range.end - write.range.start >= REQUEST_PAGE_COUNT;
+        self.set_append_continuation(may_continue.then_some(write.range.end));
         let version = (end != write.range.end).then(|| self.request_update());
         version.filter(|_| end > write.range.end).or(self.find_raise())
     }
@@ -166,8 +169,11 @@ impl CacheState {
             self.request_update();
         } else if write.is_partial {
             self.needs_lock = true;
-        } else if write.holds_lock {
+        } else if write.holds_lock && write.is_positional {
             self.retire_append_offsets();
+        } else if write.holds_lock {
+            self.retire_old_sizes();
+            self.needs_lock |= self.has_old_continuation();
         } else if write.position != WritePosition::Inside && self.update.is_none() {
             self.needs_lock |= self.has_old_append_offsets();
         }
