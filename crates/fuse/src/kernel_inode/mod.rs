@@ -340,15 +340,32 @@ impl LockedRequest {
         mut attributes: Attributes,
     ) -> Result<Attributes> {
         let inode = &self.inode;
-        let (version, has_lease) = inode.change_state(|state| {
-            state.freeze();
-            (state.get_version(), state.has_lease())
-        });
+        // Only an update can change the size without zeroing bytes of a dirty last page; see `growth`.
+        let keeps_size = self.holder != LockHolder::Truncate && inode.pages.lock().has_writable_mapping();
+        let can_freeze =
+            |state: &CacheState| !keeps_size || !state.has_handles() || state.find_stable_size().is_some();
+        let (version, has_lease, stable_size) = loop {
+            inode.wait_until(can_freeze).await?;
+            let result = inode.change_state(|state| {
+                can_freeze(state).then(|| {
+                    let stable_size = state.find_stable_size().filter(|_| keeps_size && state.has_handles());
+                    state.freeze();
+                    (state.get_version(), state.has_lease(), stable_size)
+                })
+            });
+            if let Some(result) = result {
+                break result;
+            }
+        };
         // No recall has reported the changes since the result of an earlier worker, or those before the lease.
         if version != self.start_version || is_resent || has_lease && !self.had_lease {
             attributes = inode.context.client.get_attributes(inode.file).await.map_err(to_errno)?;
         }
         *inode.attributes.lock() = Some(attributes.clone());
+        let version = stable_size.map_or(version, |(size, version)| {
+            attributes.size = size;
+            version
+        });
         let (reply, caller) =
             ((attributes.size, (&attributes).into()), (thread_id != 0).then_some(thread_id));
         inode.change_state(|state| {

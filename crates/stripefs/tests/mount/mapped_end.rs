@@ -10,7 +10,7 @@ use crate::system_calls::*;
 const RECORD_SIZE: usize = 8;
 const FILE_SIZE: usize = 4000;
 
-fn extend_beside_stores(writer_index: usize) {
+fn extend_beside_stores(writer_index: usize, changes_mode: bool) {
     let directory = SharedDirectory::create();
     let files = directory.open_on_both_mounts("file");
     let expected = generate_data(1, FILE_SIZE);
@@ -32,6 +32,9 @@ fn extend_beside_stores(writer_index: usize) {
         // Storing the same byte dirties the page, and makes its write-back immediate.
         while !writer.is_finished() {
             mapping.store_byte(0, expected[0]);
+            if changes_mode {
+                rustix::fs::fchmod(&files[0], 0o644.into()).unwrap();
+            }
             start_write_back(&files[0]);
             assert_cached_content(0);
         }
@@ -47,10 +50,15 @@ fn start_write_back(file: &std::fs::File) {
 
 #[test]
 fn write_back_keeps_the_bytes_of_a_remote_extension() {
-    extend_beside_stores(1);
+    extend_beside_stores(1, false);
 }
 
 #[test]
 fn write_back_keeps_the_bytes_of_a_local_extension() {
-    extend_beside_stores(0);
+    extend_beside_stores(0, false);
+}
+
+#[test]
+fn chmod_keeps_the_bytes_of_a_remote_extension() {
+    extend_beside_stores(1, true);
 }

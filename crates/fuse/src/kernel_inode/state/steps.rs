@@ -75,6 +75,13 @@ impl CacheState {
         self.update.is_some_and(|update| update.phase == Phase::Refreshing)
     }
 
+    /// Returns the kernel's size and its version, if that size is known and no step is changing it.
+    pub(crate) fn find_stable_size(&self) -> Option<(u64, Version)> {
+        let is_stable = self.find_raise().is_none() && !self.is_refreshing();
+        let is_known = self.has_size(self.size.min) || !self.has_steps() && !self.may_be_inflated();
+        (is_stable && is_known).then_some((self.size.min, self.applied_version))
+    }
+
     /// Returns the version of an update that is raising the size.
     pub(super) fn find_raise(&self) -> Option<Version> {
         self.update
