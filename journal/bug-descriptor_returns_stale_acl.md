@@ -1,4 +1,4 @@
-# `fgetxattr` returns an old ACL (open)
+# `fgetxattr` returned an old ACL
 
 **Found by.** An independent tester (a model).
 
@@ -6,4 +6,10 @@
 
 **Cause.** The kernel answers from its ACL cache without a request, and no lease covers an open file's ACL.
 
-**Fix that was examined, and not built.** An invalidation during each ACL request would keep the kernel from caching the reply. It also discards the attribute replies in flight (`fuse_reverse_inval_inode`), so concurrent permission checks could use an old mode.
+**Fix.** The mount invalidates the inode at each open, and during each ACL request for an open file or directory, so the kernel caches no reply (`__get_acl` in `fs/posix_acl.c`). That also discards the attribute replies in flight (Linux 6.12, `fs/fuse/inode.c:558`). So the mount applies new permissions with a call of its own, which the invalidations wait for. For a directory, only a mount that root runs can make that call.
+
+The kernel opens a FIFO or a device without a request, so their descriptors are not covered.
+
+**Test.** `acl::descriptor_returns_the_acl_that_another_mount_has_set` and `permission_check_uses_the_new_mode_beside_reads_of_the_acl`.
+
+**Cost.** One notification for each open, and for each permission check of an open file by a user other than its owner.

@@ -330,7 +330,7 @@ impl Filesystem for Dispatcher {
 
     fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         run!(self, request, reply, |file_system, caller| {
-            Ok(NewHandle { handle: file_system.open_directory(caller, to_file_id(node)), keeps_pages: false })
+            Ok(NewHandle { handle: file_system.open_directory(caller, to_file_id(node)).await?, keeps_pages: false })
         });
     }
 

@@ -145,6 +145,15 @@ impl KernelInode {
         self.wait_for_version(version).await
     }
 
+    /// Precedes a displacement that programs can repeat without a pause, which would starve a refresh.
+    pub(crate) async fn wait_for_refresh(&self) {
+        _ = tokio::time::timeout(LOCK_TIMEOUT, self.wait_until(|state| !state.is_refreshing())).await;
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.state.lock().has_handles()
+    }
+
     async fn wait_for_true_size(&self) -> Result<()> {
         self.wait_until(|state| !state.may_be_inflated() || !state.has_handles()).await
     }

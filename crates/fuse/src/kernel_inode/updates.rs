@@ -9,7 +9,7 @@ use fuser::Errno;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
 use rustix::fs::Statx;
-use stripefs_client::{Attributes, Error, PageCache, PageLeaseLevel, PageRecall};
+use stripefs_client::{Attributes, Error, FileId, PageCache, PageLeaseLevel, PageRecall};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout, timeout_at};
 
@@ -341,6 +341,12 @@ impl KernelInode {
 }
 
 impl Connection {
+    /// Makes the kernel drop the ACLs of `file`, and cache none that it is requesting. It also displaces replies.
+    pub(crate) fn discard_acls(&self, file: FileId) {
+        // It fails only if the kernel has no such inode, and so nothing to keep.
+        _ = self.displace_replies(file);
+    }
+
     /// Returns the reply to the `LOOKUP` of `name` in the secret directory.
     pub(crate) fn resolve_own_name(&self, name: &[u8]) -> Option<Attributes> {
         let OwnCall { id, inode, mut attributes, refresh } = self.find_own_call(name)?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use fuser::{FileHandle, FileType, INodeNo};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stripefs_client::{DirectoryPage, Error, FileError, FileId, User};
+use stripefs_client::{Attributes, DirectoryPage, Error, FileError, FileId, User};
 use stripefs_handover::{Persistent, Record, RecordKind};
 
 use super::{FileSystem, Result};
@@ -61,24 +61,33 @@ impl Listing {
 }
 
 impl FileSystem {
-    pub(crate) fn open_directory(&self, caller: &Caller, directory: FileId) -> FileHandle {
+    pub(crate) async fn open_directory(&self, caller: &Caller, directory: FileId) -> Result<FileHandle> {
+        let attributes = self.client.get_attributes(directory).await.map_err(to_errno)?;
         let value = DirectoryRecord { handle: caller.request_id, directory, user: caller.get_user() };
-        self.insert_directory(self.store.insert(&value), value)
+        let handle = self.insert_directory(self.store.insert(&value), value, Some(&attributes));
+        caller.run_without_cancellation(self.discard_cached_acls(caller, directory)).await;
+        Ok(handle)
     }
 
     pub(super) fn insert_directory(
         &self,
         record: Record<DirectoryRecord>,
         value: DirectoryRecord,
+        attributes: Option<&Attributes>,
     ) -> FileHandle {
         let DirectoryRecord { handle, directory, user } = value;
+        // An earlier worker may have opened the directory for the same request.
+        _ = self.release_directory(FileHandle(handle));
+        self.open_directories.lock().add_handle(directory, attributes);
         let open_directory = Arc::new(OpenDirectory { directory, user, page: Mutex::default() });
         self.directories.insert(FileHandle(handle), open_directory, record);
         FileHandle(handle)
     }
 
     pub(crate) fn release_directory(&self, handle: FileHandle) -> Result<()> {
-        self.directories.remove(handle).map(drop)
+        let directory = self.directories.remove(handle)?.directory;
+        self.open_directories.lock().remove_handle(directory);
+        Ok(())
     }
 
     pub(crate) async fn read_directory(&self, handle: FileHandle, after: u64) -> Result<Listing> {

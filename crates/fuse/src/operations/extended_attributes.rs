@@ -79,7 +79,13 @@ impl FileSystem {
                 control::encode_entries(&Box::pin(self.client.find_files(request)).await.map_err(to_errno)?)
             }
             None if is_unsupported(name) => Err(Errno::EOPNOTSUPP),
-            None => self.client.get_extended_attribute(user, file, name).await.map_err(to_errno),
+            None => {
+                let result = self.client.get_extended_attribute(user, file, name).await;
+                if matches!(name, ACCESS_ACL_ATTRIBUTE | DEFAULT_ACL_ATTRIBUTE) {
+                    self.discard_cached_acls(caller, file).await;
+                }
+                result.map_err(to_errno)
+            }
         }
     }
 

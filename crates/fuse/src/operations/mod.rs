@@ -1,5 +1,6 @@
 //! The file system's operations, in terms of the client library.
 
+mod acl_cache;
 mod append;
 mod data;
 mod directory;
@@ -52,6 +53,7 @@ pub(crate) struct FileSystem {
     files: HandleTable<OpenFile, FileRecord>,
     directories: HandleTable<directory::OpenDirectory, directory::DirectoryRecord>,
     directory_entries: Mutex<moved_directories::DirectoryEntries>,
+    open_directories: Mutex<acl_cache::OpenDirectories>,
     inodes: Mutex<InodeTable>,
 }
 
@@ -76,6 +78,7 @@ impl FileSystem {
             files: HandleTable::default(),
             directories: HandleTable::default(),
             directory_entries: Mutex::default(),
+            open_directories: Mutex::default(),
             inodes: Mutex::default(),
         }
     }
@@ -107,6 +110,7 @@ impl FileSystem {
         self.complete_pending_move(caller).await;
         let attributes = self.client.get_attributes(file).await.map_err(to_errno)?;
         self.check_parent(caller, &attributes).await;
+        self.refresh_directory_permissions(caller, &attributes).await;
         self.report_attributes(Ok(attributes)).await
     }
 

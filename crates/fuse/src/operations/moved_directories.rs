@@ -60,14 +60,10 @@ fn can_move_entries(caller: &Caller) -> bool {
         && caller.get_thread().find_process() != Some(rustix::process::getpid())
 }
 
-/// Resolves the new path as `user`. It changes the thread's working directory and credentials.
-fn resolve_new_path(
-    mount: BorrowedFd,
-    DirectoryMove { ancestor, path, .. }: &DirectoryMove,
-    user: &User,
-) -> io::Result<()> {
+/// The kernel must have the inode of `directory`. The call changes the thread's working directory.
+pub(super) fn open_directory_by_id(mount: BorrowedFd, directory: FileId) -> io::Result<OwnedFd> {
     // `struct file_handle`, with the node ID and the generation.
-    let handle: [u32; 5] = [12, HANDLE_TYPE, (ancestor.0 >> 32) as u32, ancestor.0 as u32, 0];
+    let handle: [u32; 5] = [12, HANDLE_TYPE, (directory.0 >> 32) as u32, directory.0 as u32, 0];
     // SAFETY: this unshares only the working directory and the umask.
     unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::FS) }?;
     rustix::process::fchdir(mount)?;
@@ -75,8 +71,16 @@ fn resolve_new_path(
     let result =
         unsafe { libc::syscall(libc::SYS_open_by_handle_at, libc::AT_FDCWD, handle.as_ptr(), libc::O_PATH) };
     // SAFETY: nothing else owns the new descriptor.
-    let ancestor = (result >= 0).then(|| unsafe { OwnedFd::from_raw_fd(result as i32) });
-    let ancestor = ancestor.ok_or_else(io::Error::last_os_error)?;
+    (result >= 0).then(|| unsafe { OwnedFd::from_raw_fd(result as i32) }).ok_or_else(io::Error::last_os_error)
+}
+
+/// Resolves the new path as `user`. It changes the thread's working directory and credentials.
+fn resolve_new_path(
+    mount: BorrowedFd,
+    DirectoryMove { ancestor, path, .. }: &DirectoryMove,
+    user: &User,
+) -> io::Result<()> {
+    let ancestor = open_directory_by_id(mount, *ancestor)?;
     let groups =
         Vec::from_iter(user.supplementary_groups.iter().copied().map(rustix::fs::Gid::from_raw_unchecked));
     rustix::thread::set_thread_groups(&groups)?;

@@ -77,7 +77,7 @@ impl Drop for PendingOpen<'_> {
 
 impl FileSystem {
     /// The kernel implements `O_TRUNC` with a separate request, under its inode lock.
-    pub(crate) async fn open(&self, caller: &Caller, file: FileId, flags: OpenFlags) -> Result<NewHandle> {
+    pub(crate) async fn open(&self, caller: &Caller, file_id: FileId, flags: OpenFlags) -> Result<NewHandle> {
         if is_own_thread(caller.thread_id) {
             return Ok(NewHandle::OWN);
         }
@@ -86,7 +86,7 @@ impl FileSystem {
         let _reference = secret_directory.add_reference(caller.get_thread());
         let file = self
             .client
-            .open_file(&caller.get_user(), file, get_access_mask(flags))
+            .open_file(&caller.get_user(), file_id, get_access_mask(flags))
             .await
             .map_err(to_errno)?;
         // With a handle, a request can wait for an own call while its caller holds a directory's lock.
@@ -99,6 +99,7 @@ impl FileSystem {
         let handle = self.insert_file(caller, file, flags)?;
         let pending_open = PendingOpen(self, handle);
         inode.wait_until_current().await?;
+        self.discard_cached_acls(caller, file_id).await;
         std::mem::forget(pending_open);
         Ok(NewHandle { handle, keeps_pages: inode.has_leased_pages() })
     }

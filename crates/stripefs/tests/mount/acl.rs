@@ -72,3 +72,48 @@ fn default_acl_is_inherited_and_replaces_the_umask() {
         |group| run_as_user(USER + 1, &[group], &path, || fs::write("inherited/file", "x").is_ok());
     assert_eq!([USER, NAMED_GROUP].map(can_write), [false, true]);
 }
+
+#[test]
+fn descriptor_returns_the_acl_that_another_mount_has_set() {
+    let directory = SharedDirectory::create();
+    fs::write(directory.get_path(0, "file"), "").unwrap();
+    for (name, attribute) in
+        [("file", ACCESS_ACL_ATTRIBUTE), ("", ACCESS_ACL_ATTRIBUTE), ("", DEFAULT_ACL_ATTRIBUTE)]
+    {
+        let file = File::open(directory.get_path(0, name)).unwrap();
+        for permissions in [5, 7] {
+            set_group_acl(&directory.get_path(1, name), attribute, permissions);
+            let mut value = [0; 64];
+            rustix::fs::fgetxattr(&file, attribute, &mut value).unwrap();
+            assert_eq!(value[6], permissions, "{name:?}");
+        }
+    }
+}
+
+#[test]
+fn permission_check_uses_the_new_mode_beside_reads_of_the_acl() {
+    let directory = SharedDirectory::create_as_root();
+    fs::write(directory.get_path(0, "file"), "").unwrap();
+    fs::create_dir(directory.get_path(0, "directory")).unwrap();
+    for name in ["file", "directory"] {
+        let file = File::open(directory.get_path(0, name)).unwrap();
+        std::thread::scope(|scope| {
+            let checker = scope.spawn(|| {
+                for mode in [0o700, 0o755].repeat(50) {
+                    fs::set_permissions(directory.get_path(1, name), Permissions::from_mode(mode)).unwrap();
+                    let is_readable = || rustix::fs::access(name, rustix::fs::Access::READ_OK).is_ok();
+                    assert_eq!(
+                        run_as_user(USER, &[], &directory.get_path(0, ""), is_readable),
+                        mode == 0o755,
+                        "{name}"
+                    );
+                }
+            });
+            run_in_parallel(2, |_| {
+                while !checker.is_finished() {
+                    _ = rustix::fs::fgetxattr(&file, ACCESS_ACL_ATTRIBUTE, &mut [0; 64]);
+                }
+            });
+        });
+    }
+}

@@ -71,7 +71,7 @@ impl CacheState {
     }
 
     /// Returns whether the kernel may have a size that `size` does not include yet.
-    pub(super) fn is_refreshing(&self) -> bool {
+    pub(crate) fn is_refreshing(&self) -> bool {
         self.update.is_some_and(|update| update.phase == Phase::Refreshing)
     }
 
