@@ -247,6 +247,7 @@ impl Filesystem for Dispatcher {
 
     fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         run!(self, request, reply, |file_system, caller| {
+            let _record = file_system.record_unowned_handle(FileHandle(caller.request_id));
             file_system.open(caller, to_file_id(node), flags).await
         });
     }
@@ -257,6 +258,7 @@ impl Filesystem for Dispatcher {
     ) {
         let (parent, name) = (to_file_id(parent), copy_name(name));
         run!(self, request, reply, |file_system, caller| {
+            let _record = file_system.record_unowned_handle(FileHandle(caller.request_id));
             file_system.create_file(caller, parent, &name, to_creation_mode(mode, umask), flags, clears_privileges).await
         });
     }
@@ -299,8 +301,10 @@ impl Filesystem for Dispatcher {
     }
 
     fn flush(&self, request: &Request, node: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        let runner = self.runner.clone();
+        let (record, runner) = (self.file_system.record_running_flush(handle, owner), self.runner.clone());
+        self.buffers.mark_recorded(request);
         run!(self, request, reply, |file_system, caller| {
+            let _record = record;
             // If the process is killed, the writes are cancelled instead.
             caller.run_without_cancellation(runner.wait_for_writes(caller, node, Some(owner))).await;
             file_system.flush(caller, handle, owner).await?;
@@ -313,8 +317,9 @@ impl Filesystem for Dispatcher {
         reply: ReplyEmpty,
     ) {
         if let Some(preparation) = self.file_system.prepare_release(handle) {
+            let record = self.file_system.record_unowned_handle(handle);
             return run!(self, request, reply, |file_system, _| {
-                let _pending_release = preparation.await;
+                let _guards = (record, preparation.await);
                 file_system.release(handle)
             });
         }

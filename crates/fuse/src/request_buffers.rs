@@ -1,31 +1,92 @@
-//! Keeps the buffers into which the kernel copies requests free of page faults.
+//! Keeps the buffers into which the kernel copies requests free of page faults, and their start in shared memory.
 //!
 //! A fatal signal ends a page fault. If the worker is killed during such a copy, the kernel fails the request with
 //! `EIO` instead of keeping it for the next worker (`fuse_dev_do_read`).
+//!
+//! The kernel closes a file even if it aborts the request. So the next worker reads each thread's last request.
 
+use std::cell::Cell;
+use std::io;
+use std::ptr::NonNull;
 use std::sync::Barrier;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
-use fuser::Request;
+use fuser::{FileHandle, LockOwner, Request};
+use stripefs_handover::Store;
 
 use crate::device::RequestHeader;
 
 const FORGET_OPCODE: u32 = 2;
+const RELEASE_OPCODE: u32 = 18;
+const FLUSH_OPCODE: u32 = 25;
+const RELEASEDIR_OPCODE: u32 = 29;
 /// The default of `fs.fuse.max_pages_limit`, and the limit before Linux 6.13.
 const DEFAULT_MAX_PAGE_COUNT: usize = 256;
 /// fuser's buffers are larger.
 const MAX_POPULATED_SIZE: usize = 9 << 20;
 const MPOL_LOCAL: libc::c_long = 4;
 
+thread_local! {
+    /// The request page of a session thread.
+    static PAGE_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+/// A request that a session thread of an earlier worker has read last. It may have been performed.
+pub(crate) enum ClosingRequest {
+    Flush(FileHandle, LockOwner),
+    Release(FileHandle),
+    ReleaseDirectory(FileHandle),
+}
+
+pub(crate) fn list_closing_requests(store: &Store) -> io::Result<Vec<ClosingRequest>> {
+    // `fuse_in_header` has 40 bytes, and the arguments begin with the handle.
+    let decode_request = |(bytes, recorded_id): (&[u8; 64], &AtomicU64)| {
+        let get_field = |index: usize| u64::from_ne_bytes(bytes.as_chunks().0[index]);
+        let handle = FileHandle(get_field(5));
+        match u32::from_ne_bytes(bytes.as_chunks().0[1]) {
+            FLUSH_OPCODE if get_field(1) != recorded_id.load(Ordering::SeqCst) => {
+                Some(ClosingRequest::Flush(handle, LockOwner(get_field(7))))
+            }
+            RELEASE_OPCODE => Some(ClosingRequest::Release(handle)),
+            RELEASEDIR_OPCODE => Some(ClosingRequest::ReleaseDirectory(handle)),
+            _ => None,
+        }
+    };
+    Ok(store
+        .read_request_pages()?
+        .iter()
+        .zip(&store.get_header().recorded_request_ids)
+        .filter_map(decode_request)
+        .collect())
+}
+
+/// Follows the recovery. This worker may have fewer session threads, and so leave some pages unchanged.
+pub(crate) fn mark_requests_recorded(store: &Store) -> io::Result<()> {
+    for (bytes, recorded_id) in
+        store.read_request_pages::<16>()?.iter().zip(&store.get_header().recorded_request_ids)
+    {
+        recorded_id.store(u64::from_ne_bytes(bytes.as_chunks().0[1]), Ordering::SeqCst);
+    }
+    Ok(())
+}
+
 /// fuser does not expose its buffers, but a request points into one. So each session thread first gets a `FORGET`
 /// with the ID 0, which the kernel never uses.
 pub(crate) struct RequestBuffers {
     thread_count: usize,
     barrier: Barrier,
+    store: Store,
+    shared_page_count: AtomicUsize,
 }
 
 impl RequestBuffers {
-    pub(crate) fn new(thread_count: usize) -> Self {
-        Self { thread_count, barrier: Barrier::new(thread_count) }
+    pub(crate) fn new(thread_count: usize, store: Store) -> Self {
+        Self {
+            thread_count,
+            barrier: Barrier::new(thread_count),
+            store,
+            shared_page_count: AtomicUsize::new(0),
+        }
     }
 
     /// Returns the requests that the session must read first.
@@ -34,9 +95,34 @@ impl RequestBuffers {
         vec![header.encode_request(FORGET_OPCODE, &0u64.to_ne_bytes()); self.thread_count]
     }
 
+    fn share_first_page(&self, buffer: NonNull<u8>) -> io::Result<()> {
+        if !buffer.addr().get().is_multiple_of(rustix::param::page_size()) {
+            return Err(io::Error::other(format!(
+                "the request buffer at {buffer:p} does not start at a page"
+            )));
+        }
+        let index = self.shared_page_count.fetch_add(1, Ordering::Relaxed);
+        // SAFETY: the buffer is longer than a page, and only this thread uses it.
+        unsafe { self.store.map_request_page(index, buffer) }?;
+        PAGE_INDEX.set(Some(index));
+        Ok(())
+    }
+
+    /// Hides the calling thread's `FLUSH` from the next worker, whose repetition could release later locks.
+    pub(crate) fn mark_recorded(&self, request: &Request) {
+        if let Some(index) = PAGE_INDEX.get() {
+            self.store.get_header().recorded_request_ids[index]
+                .store(request.request_id().0, Ordering::SeqCst);
+        }
+    }
+
     pub(crate) fn handle_forget(&self, request: &Request) {
         if request.request_id().0 == 0 {
-            populate_buffer(std::ptr::from_ref(request).addr());
+            let buffer = NonNull::from(request).cast();
+            if let Err(error) = self.share_first_page(buffer) {
+                tracing::warn!("a crash of the worker can leave the locks of a closed file: {error}");
+            }
+            populate_buffer(buffer.addr().get());
             // No thread takes two of the requests.
             self.barrier.wait();
         }
@@ -51,10 +137,12 @@ fn populate_buffer(address: usize) {
     // The headers and the buffer's alignment add two pages.
     let (start, length) =
         (address - address % page_size, ((page_count + 2) * page_size).min(MAX_POPULATED_SIZE));
-    // SAFETY: neither call changes the content of any memory.
+    // SAFETY: no call changes the content of any memory.
     unsafe {
         // NUMA balancing makes pages fault, unless they have a policy.
         libc::syscall(libc::SYS_mbind, start, length, MPOL_LOCAL, 0usize, 0usize, 0usize);
         libc::syscall(libc::SYS_madvise, start, length, libc::MADV_POPULATE_WRITE as libc::c_long);
+        // Pages that were swapped out fault too.
+        libc::syscall(libc::SYS_mlock, start, length);
     }
 }

@@ -95,7 +95,7 @@ impl Worker {
         let file_system = Arc::new(FileSystem::new(context, cluster_id, accounting.clone(), options));
         let thread_count = config.n_threads.unwrap_or(1);
         let runner = Arc::new(RequestRunner::new(client.clone(), accounting, thread_count));
-        let buffers = RequestBuffers::new(thread_count);
+        let buffers = RequestBuffers::new(thread_count, store.clone());
         let mut requests = buffers.list_initial_requests();
         let SocketSession { session, socket, .. } = SocketSession::new(
             Dispatcher::new(file_system.clone(), runner.clone(), buffers),

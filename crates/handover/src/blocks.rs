@@ -1,6 +1,6 @@
 //! Divides the memory file into segments, and each segment into blocks of one size.
 //!
-//! Segment 0 holds only the file's header. Free lists are not stored, but rebuilt from the blocks' headers.
+//! Segment 0 holds only the file's header and the request pages. Free lists are not stored, but rebuilt from the blocks' headers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;

@@ -7,6 +7,7 @@ mod blocks;
 mod format;
 mod mapping;
 mod observer;
+mod request_pages;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -62,6 +63,8 @@ pub struct Header {
     pub lease_deadline: AtomicU64,
     /// The number of workers that have started.
     pub worker_count: AtomicU64,
+    /// For each request page, the ID of the latest request that has got a record instead.
+    pub recorded_request_ids: [AtomicU64; request_pages::REQUEST_PAGE_COUNT],
 }
 
 /// The memory file. Any number of processes may have it open.

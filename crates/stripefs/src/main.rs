@@ -1,9 +1,10 @@
 //! The `stripefs` program: nodes and administrator commands.
 
+mod allocator;
 mod commands;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::PageAligningAllocator = allocator::PageAligningAllocator;
 
 fn main() {
     commands::run_program()

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use fuser::{Errno, FileHandle};
+use fuser::{Errno, FileHandle, LockOwner};
+use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use stripefs_client::LockFamily;
 use stripefs_handover::{Persistent, Record, RecordKind, StoreError};
@@ -13,6 +14,7 @@ use super::open::PendingRelease;
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
+use crate::request_buffers::{ClosingRequest, list_closing_requests, mark_requests_recorded};
 
 #[derive(Serialize, Deserialize)]
 enum UnfinishedRequest {
@@ -22,6 +24,12 @@ enum UnfinishedRequest {
     LockRelease {
         owner: u64,
     },
+    /// It has not begun to release its locks.
+    Flush {
+        owner: u64,
+    },
+    /// An open whose caller will not get the handle, or a release that waits.
+    Release,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -38,6 +46,39 @@ impl FileSystem {
     /// If the write is aborted before the result is dropped, `fsync` and `close` report that.
     pub(crate) fn record_running_write(&self, handle: FileHandle) -> Record<RequestRecord> {
         self.store.insert(&RequestRecord { handle: handle.0, request: UnfinishedRequest::Write })
+    }
+
+    /// If the `FLUSH` is aborted before the result is dropped, the next worker releases the locks of `owner`.
+    pub(crate) fn record_running_flush(
+        &self,
+        handle: FileHandle,
+        LockOwner(owner): LockOwner,
+    ) -> Record<RequestRecord> {
+        self.store.insert(&RequestRecord { handle: handle.0, request: UnfinishedRequest::Flush { owner } })
+    }
+
+    /// If the request is aborted before the result is dropped, the next worker releases `handle`.
+    pub(crate) fn record_unowned_handle(&self, handle: FileHandle) -> Record<RequestRecord> {
+        self.store.insert(&RequestRecord { handle: handle.0, request: UnfinishedRequest::Release })
+    }
+
+    fn resume_release(self: &Arc<Self>, handle: FileHandle) {
+        let Ok(open_file) = self.files.get(handle) else { return };
+        let mut release_count = open_file.inode.pending_release_count.subscribe();
+        let (file_system, record) = (self.clone(), self.record_unowned_handle(handle));
+        tokio::spawn(async move {
+            // The release of `fcntl` locks needs the handle, which keeps the sender alive.
+            _ = release_count.wait_for(|count| *count == 0).await;
+            let _guards = (record, OptionFuture::from(file_system.prepare_release(handle)).await);
+            // Both a record and a request page can name the handle.
+            _ = file_system.release(handle);
+        });
+    }
+
+    fn resume_lock_release(&self, handle: FileHandle, owner: u64) {
+        if let Ok(open_file) = self.files.get(handle) {
+            drop(self.start_lock_release(handle, open_file, owner));
+        }
     }
 
     pub(crate) fn check_aborted_writes(&self, handle: FileHandle) -> Result<()> {
@@ -69,22 +110,33 @@ impl FileSystem {
 
     /// Must follow [`Self::restore_handles`].
     pub(crate) fn restore_unfinished_requests(
-        &self,
+        self: &Arc<Self>,
         are_aborted: bool,
     ) -> std::result::Result<(), StoreError> {
+        let mut unowned_handles = Vec::new();
         for (mut record, RequestRecord { handle, request }) in self.store.take_records()? {
             let Ok(open_file) = self.files.get(FileHandle(handle)) else { continue };
             match request {
-                UnfinishedRequest::Write if !are_aborted => {}
+                UnfinishedRequest::Write | UnfinishedRequest::Flush { .. } | UnfinishedRequest::Release
+                    if !are_aborted => {}
                 UnfinishedRequest::Write | UnfinishedRequest::AbortedWrite => {
                     record.update(&RequestRecord { handle, request: UnfinishedRequest::AbortedWrite });
                     open_file.aborted_write.get_or_init(|| record);
                 }
-                UnfinishedRequest::LockRelease { owner } => {
-                    drop(self.start_lock_release(FileHandle(handle), open_file, owner))
+                UnfinishedRequest::LockRelease { owner } | UnfinishedRequest::Flush { owner } => {
+                    self.resume_lock_release(FileHandle(handle), owner)
                 }
+                UnfinishedRequest::Release => unowned_handles.push(FileHandle(handle)),
             }
         }
-        Ok(())
+        for request in list_closing_requests(&self.store)?.into_iter().filter(|_| are_aborted) {
+            match request {
+                ClosingRequest::Flush(handle, owner) => self.resume_lock_release(handle, owner.0),
+                ClosingRequest::Release(handle) => unowned_handles.push(handle),
+                ClosingRequest::ReleaseDirectory(handle) => _ = self.release_directory(handle),
+            }
+        }
+        unowned_handles.into_iter().for_each(|handle| self.resume_release(handle));
+        Ok(mark_requests_recorded(&self.store)?)
     }
 }

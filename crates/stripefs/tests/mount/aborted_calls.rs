@@ -11,7 +11,7 @@ use crate::fixture::CommandRunner;
 use crate::support::*;
 use crate::system_calls::*;
 use crate::threads::*;
-use crate::workers::{KILL, REPLACE, inject_fault, run_with_cluster, run_with_mounts};
+use crate::workers::{KILL, MOUNT, REPLACE, inject_fault, run_with_cluster, run_with_mounts};
 
 fn is_locked(file: &File) -> bool {
     control_lock(file, F_OFD_GETLK, F_WRLCK, 0..0).unwrap().l_type != F_UNLCK as i16
@@ -121,5 +121,62 @@ fn resent_truncate_after_a_failed_ring_write_erases_no_append() {
         is_stopped.store(true, SeqCst);
         writer.join().unwrap();
         assert_eq!(vec![b'a'; appender.join().unwrap()], fs::read(cluster.get_path(1, "log")).unwrap());
+    });
+}
+
+#[test]
+fn crash_without_resending_leaves_no_lock_of_a_closed_file() {
+    use rustix::fs::{FlockOperation, flock};
+    use rustix::process::{Pid, Signal, kill_process};
+
+    run_with_mounts(1, "noresend", |cluster| {
+        let lock_files = || {
+            let mappings = std::sync::Mutex::new(Vec::new());
+            run_in_parallel(20, |rank| {
+                for index in 0..5 {
+                    let file = cluster.open_file(0, &format!("{rank}-{index}"));
+                    wait_until("the previous lock is released", || {
+                        flock(&file, FlockOperation::NonBlockingLockExclusive).is_ok()
+                    });
+                    // A mapping's end sends `RELEASE` without a `FLUSH`, and waits for no reply.
+                    let mapping = Mapping::new(&file, 1);
+                    mappings.lock().unwrap().push(mapping);
+                }
+            });
+            mappings.into_inner().unwrap()
+        };
+        for _ in 0..6 {
+            let (mut mappings, worker_id) = (lock_files(), cluster.get_worker_id(MOUNT).unwrap());
+            mappings.truncate(50);
+            kill_process(Pid::from_raw(worker_id).unwrap(), Signal::KILL).unwrap();
+            drop(mappings);
+            wait_until("another worker serves the mount", || {
+                cluster.get_worker_id(MOUNT).is_ok_and(|id| id != worker_id)
+                    && rustix::fs::statfs(cluster.get_mount_point(0)).is_ok()
+            });
+        }
+        lock_files();
+    });
+}
+
+#[test]
+fn close_that_a_crash_has_aborted_releases_its_locks() {
+    run_with_cluster("noresend", |cluster| {
+        let [file, contender] = [0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
+        file.write_all_at(b"old data", 0).unwrap();
+        control_lock(&file, F_SETLK, F_WRLCK, 0..0).unwrap();
+        let (copy, pause) = (file.try_clone().unwrap(), pause_storage_servers(cluster));
+        let writer = spawn_blocked_thread(libc::SYS_io_uring_enter, move || {
+            (write_with_ring(&file, 1, b"new", 0), file)
+        });
+        crate::asynchronous_calls::wait_for_running_request(cluster);
+        // The request waits for the write before it releases the lock.
+        let closer = spawn_blocked_thread(libc::SYS_close, move || drop(copy));
+        rustix::fs::statfs(cluster.get_mount_point(0)).unwrap();
+        inject_fault(cluster, KILL);
+        drop(pause);
+        closer.handle.join().unwrap();
+        wait_until("the lock is released", || !is_locked(&contender));
+        drop(writer.handle.join().unwrap());
     });
 }
