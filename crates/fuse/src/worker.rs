@@ -17,7 +17,6 @@ use tokio::time::sleep;
 use crate::accounting::{Accounting, RequestMetrics};
 use crate::device::{KernelFeatures, Negotiator, SocketSession};
 use crate::dispatch::Dispatcher;
-use crate::isolated_thread::retain_descriptors;
 use crate::kernel_inode::{Connection, Context, SecretDirectory};
 use crate::lock_waits::LockWait;
 use crate::operations::FileSystem;
@@ -55,6 +54,7 @@ pub struct Worker {
     file_system: Arc<FileSystem>,
     runner: Arc<RequestRunner>,
     mount_point: PathBuf,
+    secret_directory: Arc<SecretDirectory>,
     session_result: Arc<SetOnce<io::Result<()>>>,
 }
 
@@ -126,7 +126,7 @@ impl Worker {
             .spawn(move || result_sender.set(session.run()).is_ok())?;
         socket.switch_to_device(devices.requests.as_fd(), &requests)?;
         client.resume_session();
-        Ok(Self { file_system, runner, mount_point: mount_point.into(), session_result })
+        Ok(Self { file_system, runner, mount_point: mount_point.into(), secret_directory, session_result })
     }
 
     pub fn get_metrics(&self) -> RequestMetrics {
@@ -179,7 +179,8 @@ impl Worker {
         while Instant::now() < deadline {
             if self.runner.threads.count_reading_threads() > 0 {
                 if probe.as_ref().is_none_or(std::thread::JoinHandle::is_finished) {
-                    probe = start_probe(self.mount_point.clone()).ok();
+                    // Nothing else ends an idle session thread's `read`.
+                    probe = self.secret_directory.start_probe().ok();
                 }
             } else if file_system
                 .lock_waits
@@ -191,13 +192,4 @@ impl Worker {
         }
         false
     }
-}
-
-/// Sends a request, because nothing else ends an idle session thread's `read`.
-fn start_probe(mount_point: PathBuf) -> io::Result<std::thread::JoinHandle<()>> {
-    std::thread::Builder::new().name("fuse-probe".into()).spawn(move || {
-        if retain_descriptors([]).is_ok() {
-            _ = rustix::fs::statfs(&mount_point);
-        }
-    })
 }

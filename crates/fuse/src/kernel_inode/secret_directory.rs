@@ -30,7 +30,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::watch;
 
 use crate::inspection::{Device, Thread};
-use crate::isolated_thread::run_isolated;
+use crate::isolated_thread::{retain_descriptors, run_isolated};
 use crate::mount_table::{OWN_MOUNT_TABLE, list_mounts};
 
 /// The node of the secret directory. No file has this ID.
@@ -209,9 +209,27 @@ impl SecretDirectory {
         });
     }
 
-    /// Tries the mount points of this process, and then the mount points and the directories of `opener`.
-    fn open_by_any_path(&self, opener: Thread) -> io::Result<bool> {
-        let opener_paths = opener.find_directory().into_iter().flat_map(|process| {
+    /// Makes the kernel send a request, on a new thread, also if the mount point is detached, moved or covered.
+    pub(crate) fn start_probe(self: &Arc<Self>) -> io::Result<std::thread::JoinHandle<()>> {
+        let this = self.clone();
+        std::thread::Builder::new().name("fuse-probe".into()).spawn(move || {
+            if retain_descriptors([this.sockets[1].as_raw_fd()]).is_err() {
+                return;
+            }
+            let find_directory = || {
+                let entries = Path::new("/proc").read_dir().ok()?.flatten();
+                let processes = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+                this.list_directories(processes.map(Thread)).next()
+            };
+            let directory = receive_descriptor(&this.sockets[1], RecvFlags::PEEK).ok();
+            _ = directory.map(|(directory, _)| directory).or_else(find_directory).map(rustix::fs::fstatfs);
+        })
+    }
+
+    /// Opens directories of this file system: the mount points of this process, and then the mount points and the
+    /// directories of `threads`.
+    fn list_directories(&self, threads: impl Iterator<Item = Thread>) -> impl Iterator<Item = OwnedFd> {
+        let thread_paths = threads.filter_map(Thread::find_directory).flat_map(|process| {
             let (root, working_directory) = (process.join("root"), process.join("cwd"));
             let mut paths = self.list_mount_points(&process.join("mountinfo"));
             paths.iter_mut().for_each(|path| *path = root.iter().chain(path.iter().skip(1)).collect());
@@ -221,14 +239,17 @@ impl SecretDirectory {
             );
             paths
         });
+        let paths = self.list_mount_points(OWN_MOUNT_TABLE.as_ref()).into_iter().chain(thread_paths);
+        paths.filter_map(|path| self.open_parent(&path))
+    }
+
+    fn open_by_any_path(&self, opener: Thread) -> io::Result<bool> {
         let mut result =
             Err(io::Error::other("no mount point or directory of the opening process leads to it"));
-        for path in self.list_mount_points(OWN_MOUNT_TABLE.as_ref()).into_iter().chain(opener_paths) {
-            if let Some(parent) = self.open_parent(&path) {
-                result = self.open_in_parent(parent);
-                if result.is_ok() {
-                    break;
-                }
+        for parent in self.list_directories([opener].into_iter()) {
+            result = self.open_in_parent(parent);
+            if result.is_ok() {
+                break;
             }
         }
         result

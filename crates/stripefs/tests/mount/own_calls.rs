@@ -147,3 +147,21 @@ fn replacement_with_many_open_files_starts_few_threads_and_restores_every_size()
         assert!(thread_count < FILE_COUNT / 2, "the worker has {thread_count} threads");
     });
 }
+
+#[test]
+fn worker_of_a_detached_mount_is_replaced_without_resending() {
+    crate::workers::run_with_mounts(1, "noresend", |cluster| {
+        let (root, file) =
+            (std::fs::File::open(cluster.get_mount_point(0)).unwrap(), cluster.open_file(0, "file"));
+        rustix::mount::unmount(cluster.get_mount_point(0), rustix::mount::UnmountFlags::DETACH).unwrap();
+        cluster.replace_worker(crate::workers::MOUNT).unwrap();
+        file.write_all_at(b"data", 0).unwrap();
+        drop(file);
+        // Only a directory of another process leads to the file system now.
+        let _child = crate::threads::ChildProcess::start_blocked(libc::SYS_clock_nanosleep, || {
+            std::thread::sleep(std::time::Duration::MAX)
+        });
+        cluster.replace_worker(crate::workers::MOUNT).unwrap();
+        assert!(root.metadata().unwrap().is_dir());
+    });
+}
