@@ -72,7 +72,10 @@ impl FailureCounter {
     }
 
     fn is_ignored(&self, location: &Location, error: &anyhow::Error) -> bool {
-        error.downcast_ref() == Some(&stripefs_client::Error::File(FileError::StaleHandle))
+        let library_errno = error.downcast_ref().map(stripefs_client::Error::get_errno);
+        let errno = library_errno.or_else(|| error.downcast_ref().and_then(io::Error::raw_os_error));
+        let kind = errno.map(|errno| io::Error::from_raw_os_error(errno).kind());
+        matches!(kind, Some(io::ErrorKind::NotFound | io::ErrorKind::StaleNetworkFileHandle))
             && self.roots.as_ref().is_some_and(|roots| !roots.contains(&location.get_argument()))
     }
 

@@ -29,6 +29,7 @@ pub fn build_route(cluster: &ClusterMap, object: &ObjectRecord) -> Route {
         is_damaged: !object.damaged_ranges.is_empty(),
         is_lost: is_object_lost(cluster, object) || is_history_lost(cluster, object),
         is_full: false,
+        is_read_only: object.write_set.is_read_only(),
     }
 }
 

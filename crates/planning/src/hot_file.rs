@@ -79,6 +79,8 @@ pub struct HotFilePolicy {
     /// Those that have caused more than one back-off. A burst of writes causes only one.
     pub slow_targets: Vec<TargetId>,
     bad_round_count: u32,
+    /// The rounds that a retry still needs to show that the cause of the back-off has ended.
+    trial_round_count: u32,
     /// The write rates that no mirror has slowed down.
     baseline: BTreeMap<TargetId, f64>,
     file_baseline: Option<f64>,
@@ -91,12 +93,18 @@ impl HotFilePolicy {
         if let Verdict::BackOff(back_off) = self.verdict {
             let rates = round.targets.get(&back_off.target).copied().unwrap_or_default();
             let is_within_budget = rates.written * kept_share <= back_off.capacity;
+            if !is_mirroring && !round.targets.is_empty() {
+                (self.baseline, self.file_baseline) = Default::default();
+                self.update_baselines(round, false);
+            }
+            self.trial_round_count = if is_within_budget { 0 } else { VERDICT_ROUND_COUNT };
             if !is_mirroring && is_within_budget || budget.is_unlimited() || now >= back_off.retry_time {
                 self.verdict = if budget.is_unlimited() { Verdict::Mirror } else { Verdict::Converge };
             }
             return;
         }
         self.update_baselines(round, is_mirroring);
+        self.trial_round_count = self.trial_round_count.saturating_sub(1);
         let exceeds_budget = |slowdown: f64| slowdown > budget.get_fraction();
         let Some(Shortfall { target, slowdown, capacity, .. }) = self
             .find_file_shortfall(round, is_mirroring)
@@ -113,7 +121,20 @@ impl HotFilePolicy {
         }
     }
 
-    fn update_baselines(&mut self, round: &Round, is_mirroring: bool) {
+    /// Returns whether a destination may be too slow. Mirrored writes would then wait behind its backlog.
+    pub fn awaits_verdict(&self) -> bool {
+        self.verdict == Verdict::Converge && self.trial_round_count + self.bad_round_count > 0
+    }
+
+    pub fn is_backed_off(&self) -> bool {
+        matches!(self.verdict, Verdict::BackOff(_))
+    }
+
+    pub fn has_baseline(&self) -> bool {
+        self.file_baseline.is_some()
+    }
+
+    pub fn update_baselines(&mut self, round: &Round, is_mirroring: bool) {
         let update_baseline = |baseline: &mut f64, rate: f64| {
             if !is_mirroring || rate > *baseline {
                 *baseline = baseline.midpoint(rate);
@@ -161,7 +182,7 @@ impl HotFilePolicy {
 
     /// Ends a back-off, because its destinations move to other targets.
     pub fn restart_copy(&mut self) {
-        (self.verdict, self.back_off_count) = (Verdict::Converge, 0);
+        (self.verdict, self.back_off_count, self.trial_round_count) = (Verdict::Converge, 0, 0);
         (self.baseline, self.file_baseline) = Default::default();
     }
 

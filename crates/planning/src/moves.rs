@@ -90,6 +90,8 @@ pub fn plan_moves(
             let mut peers = final_targets.clone();
             peers.remove(index);
             let planned = find_planned(source.id).map(|planned| planned.destination);
+            // A read-only write set keeps no destination, but its failover may use a running migration's placement.
+            let regains_writes = record.migration.is_none() && is_misplaced(cluster, intent, source.target);
             let awaits_space = Cell::new(false);
             let destination = candidates.choose_target(&peers, seed, |target| {
                 if !must_move && planned.is_some_and(|planned| planned != target) {
@@ -107,7 +109,7 @@ pub fn plan_moves(
                 let (server_count, target_count) = load.get_counts(cluster, target);
                 let is_used_by_file = old_load.get_counts(cluster, target).0 > 0;
                 let is_suitable = !is_in_use
-                    && !object.write_set.is_read_only()
+                    && (!object.write_set.is_read_only() || regains_writes)
                     && (is_drain || candidates.is_listed(target))
                     && !is_misplaced(cluster, intent, target);
                 let has_free_space = load.has_free_space(cluster, target, required_bytes)

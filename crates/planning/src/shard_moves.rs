@@ -38,7 +38,10 @@ pub(crate) fn must_join_migration(
     group: &GroupRecord,
     shard: &ShardRecord,
 ) -> bool {
-    shard.movement.is_none() && !group.is_frozen && is_misplaced(cluster, intent, shard.location.target)
+    shard.is_move_suspended()
+        || (shard.movement.is_none()
+            && !group.is_frozen
+            && is_misplaced(cluster, intent, shard.location.target))
 }
 
 /// Chooses destinations so that no two shards of a group share a failure domain at any of their locations.

@@ -72,7 +72,7 @@ pub fn plan_shard_repairs(
         let must_leave = must_leave_location(cluster, group, shard);
         // A destination has few fragments of its own, so nothing is gained by waiting for its return.
         let is_unusable_destination = (!shard.sources.is_empty() && !cluster.is_reachable(target))
-            || (shard.movement.is_some() && cluster.is_draining(target))
+            || (shard.movement.is_some() && !shard.is_move_suspended() && cluster.is_draining(target))
             || failure == Some(ShardFailure::Full);
         if must_leave || (is_unusable_destination && shard.sources.len() < MAX_SOURCE_COUNT) {
             let planner =

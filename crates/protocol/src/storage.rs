@@ -429,6 +429,8 @@ pub struct CatchUpStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MeasureLoad {
     pub replica: ReplicaLocation,
+    /// A shard's location has only the counter of its target.
+    pub is_shard: bool,
 }
 
 /// Running totals of the file data that has become durable, by writes and by copies. They start again
@@ -438,6 +440,17 @@ pub struct LoadCounters {
     pub time: BootTime,
     pub replica_bytes: u64,
     pub target_bytes: u64,
+    /// What programs have written to the replica as references, and the bytes per second of the last few seconds.
+    pub coded_bytes: u64,
+    pub recent_coded_rate: u64,
+}
+
+impl LoadCounters {
+    /// Returns the bytes per second by which a counter has risen since `earlier`.
+    pub fn compute_rate(&self, earlier: &Self, get_counter: fn(&Self) -> u64) -> Option<f64> {
+        let seconds = (self.time > earlier.time).then(|| (self.time - earlier.time).as_secs_f64())?;
+        Some(get_counter(self).saturating_sub(get_counter(earlier)) as f64 / seconds)
+    }
 }
 
 /// Compares the committed data of two replicas of one object from `offset`, for a fraction of a second.

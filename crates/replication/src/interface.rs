@@ -98,6 +98,8 @@ pub enum Reply {
         /// From a provisional primary with a tail: its effects, in order. They apply to a snapshot that has
         /// committed exactly `required`, and `attributes` includes them.
         uncommitted: Option<Vec<Extent>>,
+        /// The tail makes the object backed.
+        begins_backing: bool,
     },
     Configured {
         committed: Sequence,

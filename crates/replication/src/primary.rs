@@ -160,8 +160,7 @@ impl Primary {
             }
             RequestKind::Fill(_) => requests.unassigned.push_back(request),
             RequestKind::ReadData | RequestKind::ReadReferences
-                if (local.durable.get_complete_epoch() != Some(self.epoch) && !skips_completion)
-                    || self.is_backing_uncommitted(local) =>
+                if local.durable.get_complete_epoch() != Some(self.epoch) && !skips_completion =>
             {
                 requests.defer_request(request, Blocker::NotReady, tick_count);
             }
@@ -178,11 +177,6 @@ impl Primary {
                 requests.reads.push(UnconfirmedRead { request, round: self.round + 1, required });
             }
         }
-    }
-
-    /// Returns whether the store would take the bytes of the backing for holes.
-    fn is_backing_uncommitted<T>(&self, local: &LocalReplica<T>) -> bool {
-        self.is_provisional && self.head.backed_range.end > local.state.committed.attributes.backed_range.end
     }
 
     /// Returns the last version that reads see, and the attributes after it. `None` while a provisional
@@ -487,7 +481,9 @@ impl Primary {
                 let uncommitted =
                     (committed < visible).then(|| extents.filter(|extent| !extent.is_fill).collect());
                 let required = if self.is_provisional { committed } else { required };
-                Ok(Reply::Readable { attributes: attributes.clone(), required, uncommitted })
+                let begins_backing =
+                    attributes.backed_range.end > local.state.committed.attributes.backed_range.end;
+                Ok(Reply::Readable { attributes: attributes.clone(), required, uncommitted, begins_backing })
             };
             local.send_reply(request.token, result);
         }

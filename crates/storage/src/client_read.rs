@@ -228,7 +228,11 @@ impl ClientRead {
             Ok(output) if !output.unfilled_ranges.is_empty() && fetched.is_none() => {
                 let (read, target) = (self.clone(), target.clone());
                 target.node.runtime.clone().spawn(async move {
-                    match read_unfilled(&target, read.access.replica, output.unfilled_ranges).await {
+                    let uncommitted_end =
+                        read.uncommitted.get().map(|state| state.attributes.backed_range.end);
+                    match read_unfilled(&target, read.access.replica, output.unfilled_ranges, uncommitted_end)
+                        .await
+                    {
                         Ok(fetched) => read.repeat_read(&target, Some(fetched), responder),
                         Err(error) => respond_with_error(responder, error),
                     }

@@ -224,9 +224,14 @@ impl Token {
             (_, Err(error)) => return respond_with_error(responder, error),
         };
         let uncommitted = match &mut reply {
-            Reply::Readable { attributes, required, uncommitted } => uncommitted
-                .take()
-                .map(|extents| UncommittedState { base: *required, extents, attributes: attributes.clone() }),
+            Reply::Readable { attributes, required, uncommitted, begins_backing } => {
+                uncommitted.take().map(|extents| UncommittedState {
+                    base: *required,
+                    extents,
+                    attributes: attributes.clone(),
+                    begins_backing: *begins_backing,
+                })
+            }
             _ => None,
         };
         if let (Continuation::Read(read), Reply::Readable { required, .. }) = (&continuation, &reply) {
@@ -315,6 +320,8 @@ async fn map_data(
     for run in &mut runs {
         run.is_tombstone &= erased_since.is_none_or(|sequence| run.sequence <= sequence);
     }
+    let backed_range =
+        uncommitted.as_ref().and_then(UncommittedState::get_new_backed_range).unwrap_or(backed_range);
     let map = complete_map(&target, replica, start..end, runs, backed_range).await?;
     Ok(match uncommitted {
         Some(state) => state.apply_to_map(start, map),

@@ -18,7 +18,7 @@ use crate::backing::BackedObject;
 use crate::client_requests::Token;
 use crate::completions::{FinishedRecord, finish_record};
 use crate::copy::{CatchUpProgress, Subscribers};
-use crate::io_class::{QueuedRecord, RecordLoad, RecordQueue};
+use crate::io_class::{CodedWriteMeter, QueuedRecord, RecordLoad, RecordQueue};
 use crate::page_leases::Subscriptions;
 use crate::target::{Slot, SlotState, Target};
 
@@ -43,6 +43,7 @@ pub(crate) struct Driver {
     pub next_expansion_report: BootTime,
     /// The file data that has become durable since the replica was loaded.
     pub written_bytes: u64,
+    pub coded_writes: CodedWriteMeter,
     pub target: Arc<Target>,
     pub records: RecordQueue,
     /// For the import that the current action submits.
@@ -84,6 +85,7 @@ impl Driver {
             overwrite_report_end: BootTime::default(),
             next_expansion_report: BootTime::default(),
             written_bytes: 0,
+            coded_writes: CodedWriteMeter::new(target.node.runtime.get_boot_time()),
             target,
             records: RecordQueue::default(),
             import_credit: None,
@@ -211,6 +213,7 @@ impl Driver {
             for load in loads {
                 driver.durable_count += 1;
                 driver.written_bytes += load.record_completion(&driver.target, driver.conditions.now);
+                driver.coded_writes.record_write(load.coded_size, driver.conditions.now);
                 driver.replica.handle_durable(driver.conditions);
             }
             // A waiter expects the commits of the earlier records in the store.

@@ -18,6 +18,8 @@ pub(crate) struct UncommittedState {
     /// In order of sequence.
     pub extents: Vec<Extent>,
     pub attributes: ObjectAttributes,
+    /// The tail makes the object backed, so the store is empty and would take the backing's bytes for holes.
+    pub begins_backing: bool,
 }
 
 fn remove_range(ranges: Vec<Range<u64>>, removed: &Range<u64>) -> Vec<Range<u64>> {
@@ -41,6 +43,11 @@ fn remove_references(
 }
 
 impl UncommittedState {
+    /// Returns the backed range if the store does not know it yet.
+    pub fn get_new_backed_range(&self) -> Option<Range<u64>> {
+        self.begins_backing.then_some(0..self.attributes.backed_range.end)
+    }
+
     /// `output` is the store's content of `range`. Fails if a later epoch has changed it since.
     pub fn apply_to_read(
         &self,
@@ -80,6 +87,9 @@ impl UncommittedState {
                 Some(Content::Reference(_)) => {}
                 None => buffer.write_zeros(extent.range.clone()),
             }
+        }
+        if let Some(backed_range) = self.get_new_backed_range() {
+            output.unfilled_ranges = subtract_ranges(intersect_ranges(&range, &backed_range), Vec::new());
         }
         for extent in &self.extents {
             output.unfilled_ranges = remove_range(output.unfilled_ranges, &extent.range);

@@ -86,8 +86,10 @@ impl Bench {
                     target,
                     address,
                 };
-                written_bytes +=
-                    transport.call(address, Lane::Control, MeasureLoad { replica }).await?.target_bytes;
+                written_bytes += transport
+                    .call(address, Lane::Control, MeasureLoad { replica, is_shard: false })
+                    .await?
+                    .target_bytes;
             }
         }
         Ok(written_bytes as f64 / MIB as f64)

@@ -200,6 +200,21 @@ impl OpenFile {
             let Ok(target) = view.get_object(object) else {
                 return Box::pin(self.find_freed_outcome(mutation, id)).await;
             };
+            // The primary would only defer the data, which holds the credit that other files need for that server.
+            if target.route.is_read_only
+                && pinned_capability.is_none()
+                && get_inline_size(&mutation.operation) > MAX_SMALL_BYTES
+            {
+                drop((codeword_credit.take(), held_credit));
+                Box::pin(self.prepare_retry(
+                    &mut retry,
+                    &view,
+                    object,
+                    CallError::Service(StorageError::NotReady),
+                ))
+                .await?;
+                continue;
+            }
             // The queued writes would all send their data in vain while the next generation reaches the objects.
             if pinned_capability.is_none()
                 && !has_timed_out

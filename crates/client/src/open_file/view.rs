@@ -179,6 +179,7 @@ mod tests {
                 is_damaged: false,
                 is_lost: false,
                 is_full: false,
+                is_read_only: false,
             }],
             groups: Vec::new(),
             group_threshold: None,

@@ -156,6 +156,14 @@ impl Transport for Link {
     }
 }
 
+struct BlockedPort;
+
+impl Service for BlockedPort {
+    fn handle_call(self: Arc<Self>, _: &Peer, _: Frame, _: Responder) {}
+
+    fn handle_message(self: Arc<Self>, _: &Peer, _: Frame) {}
+}
+
 pub struct Cluster {
     runtime: Runtime,
     services: Services,
@@ -288,6 +296,13 @@ impl Cluster {
 
     pub fn stop_server(&self, address: SocketAddr) {
         drop(self.disconnect_server(address));
+    }
+
+    /// Like [`Self::disconnect_server`], but the server's own calls still work.
+    pub fn block_port(&self, address: SocketAddr) -> Box<dyn FnOnce()> {
+        let unblock = self.disconnect_server(address);
+        self.services.lock().insert(address, Arc::new(BlockedPort));
+        unblock
     }
 
     /// Returns a function that connects the server again.

@@ -248,3 +248,29 @@ async fn a_queued_migration_waits_for_a_restarting_destination_but_not_for_a_dea
         assert_eq!(scenario.wait_for_end(id, 30).await == MigrationPhase::Finished, returns);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn retries_do_not_mirror_to_a_destination_that_still_lags() {
+    let scenario = Scenario::start(64, 4, MetadataOptions::default()).await;
+    let write_blocks = async {
+        loop {
+            let write = scenario.file.write_at(0, create_data(2, BLOCK_SIZE));
+            tokio::join!(write, sleep(Duration::from_millis(30))).0.unwrap();
+        }
+    };
+    let watch_phases = async {
+        let id = scenario.start_migration(None).await;
+        sleep_seconds(10).await;
+        assert!(matches!(scenario.get_report(id).await.wait_reason, Some(WaitReason::HotFile { .. })));
+        // Each pass over so few bytes ends before three rounds have been measured.
+        scenario.file.set_size(BLOCK_SIZE).await.unwrap();
+        for _ in 0..600 {
+            assert_eq!(scenario.get_report(id).await.phase, MigrationPhase::Copying);
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        () = write_blocks => {}
+        () = watch_phases => {}
+    }
+}

@@ -23,6 +23,7 @@ mod old_state;
 mod own_changes;
 mod page_leases;
 mod paths;
+mod rebalance;
 mod restripe;
 mod scale;
 mod scrub;

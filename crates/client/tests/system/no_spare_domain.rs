@@ -155,3 +155,27 @@ async fn an_unacknowledged_write_that_was_read_survives_the_loss_of_the_lone_cop
         assert_eq!(read_runs(&file).await, expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_write_sends_no_data_and_so_holds_no_credit() {
+    let cluster = Cluster::start_sized(2, Default::default(), |_, _| {}).await;
+    let (client, link) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, 1)).await.unwrap();
+    let connect = cluster.disconnect_server(get_address(2));
+    let watch_requests = async {
+        sleep_seconds(10).await;
+        let (sender, mutations) = std::sync::mpsc::channel();
+        link.set_interceptor(move |request| {
+            if let Request::Storage(stripefs_protocol::storage::StorageRequest::Mutate(_)) = request {
+                _ = sender.send(());
+            }
+            Fault::None
+        });
+        sleep_seconds(10).await;
+        assert_eq!(mutations.try_iter().count(), 0);
+        connect();
+    };
+    tokio::join!(file.write_at(0, create_data(2, UNIT)), watch_requests).0.unwrap();
+    assert_eq!(read_runs(&file).await, [(2, UNIT)]);
+}

@@ -64,12 +64,15 @@ pub enum FileChange {
         generation: Generation,
         time: Timestamp,
     },
+    /// Makes the write sets that this command has created read-only, if they are too small for this `min_copies`.
+    LimitNewWriteSets(u8),
 }
 
 pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Result<(), UpdateError> {
     let mut update = FileUpdate::load(transaction, command.file)?;
     check_condition(update.record.revision == command.revision, "the file has changed")?;
     update.record.revision += 1;
+    let last_object = update.counters.last_object;
     for change in command.changes {
         match change {
             FileChange::PrepareWrite { components, uses_draining_servers } => {
@@ -77,6 +80,14 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
             }
             FileChange::RequireUndrainedTargets(targets) => {
                 targets.into_iter().try_for_each(|target| check_undrained(update.transaction, target))?
+            }
+            FileChange::LimitNewWriteSets(min_copies) => {
+                let min_copies = update.record.get_min_copy_count(min_copies);
+                for object in &mut update.record.objects {
+                    if object.id > last_object && object.write_set.members.len() < min_copies.into() {
+                        object.write_set.mode = AccessMode::Provisional;
+                    }
+                }
             }
             FileChange::KeepTotals => {
                 check_condition(update.record.get_clean_copy().is_some(), "the file may have been written")?;

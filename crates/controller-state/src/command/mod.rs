@@ -80,6 +80,7 @@ pub enum Command {
         total_bytes: u64,
     },
     SaveHistory(saved_history::HistoryPart),
+    RecordOutages(Vec<(TargetId, Epoch, std::time::Duration)>),
 }
 
 impl Command {
@@ -110,6 +111,10 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
         Command::SetServerState(request) => membership::set_server_state(transaction, &request),
         Command::RecordDrainSize { server, total_bytes } => {
             membership::record_drain_size(transaction, server, total_bytes)
+        }
+        Command::RecordOutages(outages) => {
+            crate::record::tables::TARGET_OUTAGES.put_row(transaction, &(), &outages);
+            Ok(())
         }
         Command::RecordHeartbeats(samples) => membership::record_heartbeats(transaction, &samples),
         Command::FinishRollbackCheck { target, rollback_epoch } => {

@@ -32,6 +32,11 @@ pub enum RebalanceChange {
     End {
         number: u64,
     },
+    /// Adds the relief of targets that are filling up to the running rebalance.
+    Extend {
+        revision: u64,
+        quotas: Quotas,
+    },
 }
 
 pub fn load_status(view: &dyn View) -> Result<RebalanceStatus, StoreError> {
@@ -55,7 +60,8 @@ pub fn find_queued_rebalance(
 
 pub fn apply_change(transaction: &mut dyn Transaction, change: RebalanceChange) -> Result<(), UpdateError> {
     let mut status = load_status(transaction)?;
-    let (current_revision, _) = REBALANCE_QUOTAS.get_row(transaction, &())?.unwrap_or_default();
+    let (current_revision, mut current_quotas) =
+        REBALANCE_QUOTAS.get_row(transaction, &())?.unwrap_or_default();
     let quotas = match change {
         RebalanceChange::Start { previous_number, quotas, is_automatic }
             if status.number == previous_number && !status.is_running =>
@@ -75,6 +81,17 @@ pub fn apply_change(transaction: &mut dyn Transaction, change: RebalanceChange) 
                 status.unfinished_migration_count += u64::from(queue_moves(transaction, file, moves)?);
             }
             quotas
+        }
+        RebalanceChange::Extend { revision, quotas } if status.is_running && !status.is_cancelled => {
+            check_condition(revision == current_revision, "the rebalance has changed")?;
+            status.planned_bytes = status.planned_bytes.saturating_add(quotas.get_excess_bytes());
+            current_quotas.destinations.retain(|target, _| !quotas.sources.contains_key(target));
+            current_quotas.sources.extend(quotas.sources);
+            for (target, spare_bytes) in quotas.destinations {
+                let current_bytes = current_quotas.destinations.entry(target).or_default();
+                *current_bytes = spare_bytes.max(*current_bytes);
+            }
+            current_quotas
         }
         RebalanceChange::Cancel { number } if status.number == number && status.is_running => {
             status.is_cancelled = true;

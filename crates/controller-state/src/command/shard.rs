@@ -55,6 +55,8 @@ pub enum ShardChange {
     RecordCodedBytes(u64),
     /// Further groups with the code of the current ones.
     AddGroups(Vec<Vec<TargetId>>),
+    /// Sends a moving shard's new fragments to its origin until the next `Move`. The destination stays a source.
+    SuspendMove(ShardId),
 }
 
 pub fn apply_change(update: &mut FileUpdate, change: ShardChange) -> Result<(), UpdateError> {
@@ -88,6 +90,12 @@ pub fn apply_change(update: &mut FileUpdate, change: ShardChange) -> Result<(), 
                     .movement
                     .get_or_insert(Movement::Forward { origin });
             }
+        }
+        ShardChange::SuspendMove(id) => {
+            let shard = begin_sync(update, id, SyncReason::Move)?;
+            let origin =
+                shard.get_origin().ok_or_else(|| UpdateError::from_conflict("a shard does not move"))?;
+            shard.set_location(origin);
         }
         ShardChange::Finish(sync) => finish_sync(update, sync)?,
         ShardChange::RecordCodedBytes(bytes) => update.record.striping.coded_bytes = bytes,

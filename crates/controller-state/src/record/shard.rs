@@ -84,6 +84,16 @@ impl ShardRecord {
         self.sync.is_none() && self.movement.is_none()
     }
 
+    /// Returns whether the running migration has backed off, so that the origin takes the new fragments again.
+    pub fn is_move_suspended(&self) -> bool {
+        self.get_origin() == Some(self.location)
+    }
+
+    /// Returns the location that the running migration moves the shard to.
+    pub fn get_destination(&self) -> Option<ShardLocation> {
+        if self.get_origin()? == self.location { self.sources.last().copied() } else { Some(self.location) }
+    }
+
     /// Returns the location that the running migration moves the shard away from.
     pub fn get_origin(&self) -> Option<ShardLocation> {
         if let Some(Movement::Forward { origin }) = self.movement { Some(origin) } else { None }
@@ -214,7 +224,9 @@ impl FileRecord {
 
     /// Returns whether a destination of the running migration lacks fragments.
     pub fn is_copying_shards(&self) -> bool {
-        self.list_live_shards().any(|(_, shard)| shard.get_origin().is_some() && shard.sync.is_some())
+        self.list_live_shards().any(|(_, shard)| {
+            (shard.get_origin().is_some() && shard.sync.is_some()) || shard.is_move_suspended()
+        })
     }
 
     /// Returns whether the running migration only moves its shards back.

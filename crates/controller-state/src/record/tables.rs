@@ -33,6 +33,8 @@ pub const RUNNING_MIGRATIONS: Table<MigrationId, FileId> = Table::new(139);
 pub const ENDED_MIGRATIONS: Table<(u64, MigrationId), ()> = Table::new(140);
 /// The most bytes that each draining server has had left to move.
 pub const DRAIN_SIZES: Table<ServerId, u64> = Table::new(147);
+/// How long each unavailable target has been so, with its server's registration.
+pub const TARGET_OUTAGES: Table<(), Vec<(TargetId, Epoch, std::time::Duration)>> = Table::new(148);
 pub const REVOKED_NAMES: Table<(), std::collections::BTreeSet<String>> = Table::new(149);
 pub const REBALANCE_STATUS: Table<(), RebalanceStatus> = Table::new(150);
 /// With a revision that each change increases.

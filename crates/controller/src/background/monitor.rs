@@ -1,11 +1,17 @@
 //! Detects failures, and persists what heartbeats report.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use stripefs_controller_state::command::Command;
+use stripefs_controller_state::record::tables::TARGET_OUTAGES;
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_protocol::metadata::LeaderDelay;
+use stripefs_protocol::storage::ReadClock;
 use stripefs_protocol::timing::{HEARTBEAT_DELAY_THRESHOLD, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
+use stripefs_rpc::Lane;
 use stripefs_runtime::Runtime;
 
 use super::log_failure;
@@ -94,6 +100,54 @@ pub async fn record_heartbeats(controller: Arc<Controller>) {
                 controller.propose_command(&Command::RecordHeartbeats(samples)).await,
             );
         }
+    }
+}
+
+/// Without this record, leaders that change often would never reach the end of a repair's grace period.
+pub async fn record_outages(controller: Arc<Controller>) {
+    let row = controller.read_state(|view, _| TARGET_OUTAGES.get_row(view, &()));
+    let mut recorded = log_failure("load the outages", row).flatten().unwrap_or_default();
+    controller.cluster.write().continue_outages(&recorded);
+    loop {
+        controller.runtime.sleep(HEARTBEAT_INTERVAL).await;
+        let outages = controller.cluster.read().list_outages();
+        if outages != recorded {
+            let result = controller.propose_command(&Command::RecordOutages(outages.clone())).await;
+            if log_failure("record the outages", result).is_some() {
+                recorded = outages;
+            }
+        }
+    }
+}
+
+/// Calls each server that sends heartbeats, because those do not show that anybody can connect to it.
+pub async fn probe_servers(controller: Arc<Controller>) {
+    let (mut probed_servers, mut probes) = (BTreeSet::new(), FuturesUnordered::new());
+    loop {
+        {
+            let cluster = controller.cluster.read();
+            for (&id, server) in &cluster.servers {
+                if !cluster.is_suspect(server) && probed_servers.insert(id) {
+                    let (address, registration) = (server.record.address, server.record.registration);
+                    let controller = &controller;
+                    probes.push(async move {
+                        (
+                            id,
+                            registration,
+                            controller.call_storage(address, Lane::Control, ReadClock).await.is_ok(),
+                        )
+                    });
+                }
+            }
+        }
+        let record_results = async {
+            while let Some((id, registration, is_answered)) = probes.next().await {
+                probed_servers.remove(&id);
+                controller.cluster.write().record_probe(id, registration, is_answered);
+            }
+            std::future::pending::<()>().await
+        };
+        _ = controller.runtime.run_with_timeout(SILENCE_TIMEOUT / 2, record_results).await;
     }
 }
 

@@ -1,6 +1,6 @@
 //! Feeds a rebalance's moves into the migration queue, and starts one when a target is filling up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use stripefs_controller_state::record::tables::*;
 use stripefs_layout::{BootTime, FileId, MigrationId, TargetId};
 use stripefs_planning::balance::{plan_low_space_rebalance, plan_move};
 use stripefs_planning::hash::hash_pair;
-use stripefs_protocol::metadata::{MetadataError, RebalanceStatus};
+use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::storage::{CopyPriority, ListReplicas, StoredReplica};
 use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
 use stripefs_rpc::Lane;
@@ -36,8 +36,9 @@ const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn run_rebalances(controller: Arc<Controller>) {
     let mut next_low_space_check = controller.runtime.get_boot_time() + LOW_SPACE_CHECK_INTERVAL;
+    let mut relief_times = BTreeMap::new();
     loop {
-        let result = advance_rebalance(&controller, &mut next_low_space_check).await;
+        let result = advance_rebalance(&controller, &mut next_low_space_check, &mut relief_times).await;
         if log_failure("rebalance", result) != Some(true) {
             controller.runtime.sleep(POLL_INTERVAL).await;
         }
@@ -54,14 +55,15 @@ impl Controller {
 async fn advance_rebalance(
     controller: &Arc<Controller>,
     next_low_space_check: &mut BootTime,
+    relief_times: &mut BTreeMap<TargetId, BootTime>,
 ) -> Result<bool, MetadataError> {
+    let now = controller.runtime.get_boot_time();
+    if now >= *next_low_space_check {
+        *next_low_space_check = now + LOW_SPACE_CHECK_INTERVAL;
+        relieve_full_targets(controller, relief_times).await?;
+    }
     let status = controller.read_state(|view, _| load_status(view))?;
     if !status.is_running {
-        let now = controller.runtime.get_boot_time();
-        if now >= *next_low_space_check {
-            *next_low_space_check = now + LOW_SPACE_CHECK_INTERVAL;
-            start_low_space_rebalance(controller, &status).await?;
-        }
         return Ok(false);
     }
     let (revision, quotas) =
@@ -84,17 +86,57 @@ async fn advance_rebalance(
     Ok(false)
 }
 
-async fn start_low_space_rebalance(
-    controller: &Controller,
-    status: &RebalanceStatus,
+/// Starts a rebalance for the targets that are filling up, or adds them to the running one, which may last for days.
+/// `relief_times` has the last attempt for each target.
+async fn relieve_full_targets(
+    controller: &Arc<Controller>,
+    relief_times: &mut BTreeMap<TargetId, BootTime>,
 ) -> Result<(), MetadataError> {
-    let quotas = Quotas::new(&plan_low_space_rebalance(&controller.cluster.read()));
+    let (status, (revision, current_quotas)) = controller.read_state(|view, _| {
+        Ok((load_status(view)?, REBALANCE_QUOTAS.get_row(view, &())?.unwrap_or_default()))
+    })?;
+    let now = controller.runtime.get_boot_time();
+    relief_times.retain(|_, time| status.is_running && now - *time < LOW_SPACE_RETRY_DELAY);
+    let mut quotas = Quotas::new(&plan_low_space_rebalance(&controller.cluster.read()));
+    quotas.sources.retain(|id, _| !relief_times.contains_key(id) && !current_quotas.sources.contains_key(id));
+    relief_times.extend(quotas.sources.keys().map(|&target| (target, now)));
+    if status.is_running && !quotas.sources.is_empty() {
+        // Their usage does not show yet what is about to leave.
+        let relieved = controller.read_state_in_background(|view, _| list_relieved_targets(view)).await?;
+        quotas.sources.retain(|target, _| !relieved.contains(target));
+    }
     if quotas.sources.is_empty() {
         return Ok(());
     }
     tracing::warn!(targets = ?quotas.sources.keys(), "moving data off targets that are filling up");
-    let change = RebalanceChange::Start { previous_number: status.number, quotas, is_automatic: true };
+    let change = if status.is_running {
+        RebalanceChange::Extend { revision, quotas }
+    } else {
+        RebalanceChange::Start { previous_number: status.number, quotas, is_automatic: true }
+    };
     controller.change_rebalance(change).await
+}
+
+/// Returns the sources of the rebalance's moves that wait for no other migration of their file.
+fn list_relieved_targets(view: &dyn View) -> Result<BTreeSet<TargetId>, StoreError> {
+    let mut targets = BTreeSet::new();
+    for id in list_migrations(view)? {
+        let Some(report) = MIGRATIONS.get_row(view, &id)? else { continue };
+        let Some(record) = FILES.get_row(view, &report.file)? else { continue };
+        let running = record.migration.as_ref().map(|migration| migration.id);
+        if running.or(record.queued_migrations.first().copied()) != Some(id) || record.has_backing_work() {
+            continue;
+        }
+        let copies = record.objects.iter().flat_map(|object| object.list_copies());
+        let locations = record.list_shards().flat_map(|(_, shard)| shard.list_locations());
+        let replica_targets: BTreeMap<_, _> = copies
+            .map(|copy| (copy.id, copy.target))
+            .chain(locations.map(|location| (location.replica, location.target)))
+            .collect();
+        let moves = report.intent.get_planned_moves().iter();
+        targets.extend(moves.filter_map(|planned| replica_targets.get(&planned.source)));
+    }
+    Ok(targets)
 }
 
 /// Returns the unfinished migrations of the rebalance.

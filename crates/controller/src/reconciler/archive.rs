@@ -9,7 +9,7 @@ use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::record::archive::ArchiveJob;
-use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord};
+use stripefs_controller_state::record::{FileRecord, MigrationIntent};
 use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, Coding, MIB, MigrationId, ObjectId, Placement};
 use stripefs_planning::allocation::has_draining_target;
@@ -160,6 +160,7 @@ impl Reconciler {
                         bandwidth_limit,
                     }));
                     step.changes.extend(group_change);
+                    step.changes.push(FileChange::LimitNewWriteSets(step.controller.options.min_copies));
                 }
                 Err(error) => {
                     self.restore.demand = None;
@@ -275,17 +276,6 @@ impl Reconciler {
         let failure = outage.or(record.archive.restore_error.clone()).map(WaitReason::Retry);
         *self.mailbox.restore_wait_reason.lock() = pause.or(failure).or(admission.get_wait_reason());
         admission.is_admitted() && step.is_due(self.restore.fill_start_time)
-    }
-}
-
-impl Step<'_> {
-    /// Returns whether `object` commits with too few copies. A restore starts so if it must, and stays sealed meanwhile.
-    pub(super) fn lacks_members(&self, object: &ObjectRecord) -> bool {
-        self.record.archive.stored.is_some()
-            && object.freeze.is_none()
-            && !object.write_set.is_read_only()
-            && object.write_set.members.len()
-                < self.record.get_min_copy_count(self.controller.options.min_copies).into()
     }
 }
 

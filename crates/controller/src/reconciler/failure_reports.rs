@@ -288,10 +288,7 @@ fn collect_failures(
 ) -> ObjectFailures {
     let (cluster, now) = (step.cluster, step.now);
     let reports = &mut tracker.reports;
-    // Once the backing is committed, a read-only write set can serve it.
-    let has_backing = step.record.pending_changes.iter().all(|change| change.backing_length.is_none());
-    let needs_epoch = reports.needs_epoch || (has_backing && step.lacks_members(object));
-    let mut failures = ObjectFailures { needs_epoch, ..ObjectFailures::default() };
+    let mut failures = ObjectFailures { needs_epoch: reports.needs_epoch, ..ObjectFailures::default() };
     // The timer also keeps the reconciler, and with it the rate limit, alive.
     let primary = object.get_primary();
     // Only a migration returns the primary to the server that it just left, so that is no oscillation.

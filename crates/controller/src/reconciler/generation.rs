@@ -142,7 +142,7 @@ impl Reconciler {
             if step.record.seal_state == SealState::Sealing && !can_seal && !step.record.is_released() {
                 if step.record.get_clean_copy().is_some() {
                     step.changes.push(FileChange::KeepTotals);
-                } else if !step.record.objects.iter().any(|object| step.lacks_members(object)) {
+                } else {
                     let (components, uses_draining_servers) = (Vec::new(), false);
                     step.changes.push(FileChange::PrepareWrite { components, uses_draining_servers });
                 }
@@ -182,11 +182,7 @@ fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<Vec<FileC
         (step.record, step.record.get_min_copy_count(step.controller.options.min_copies));
     // A sealed file is cheaper to read, and a write to that object would wait anyway.
     let is_sealed = record.seal_state == SealState::Sealed || record.get_clean_copy().is_some();
-    if let Some(object) = record
-        .objects
-        .iter()
-        .find(|object| (is_sealed && object.write_set.is_read_only()) || step.lacks_members(object))
-    {
+    if let Some(object) = record.objects.iter().find(|object| is_sealed && object.write_set.is_read_only()) {
         let reason =
             format!("object {} has replicas in fewer than {min_copies} available failure domains", object.id);
         return Err(MetadataError::Unavailable(reason));

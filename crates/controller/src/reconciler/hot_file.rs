@@ -19,6 +19,7 @@ use stripefs_protocol::storage::{CopyPriority, LoadCounters, MeasureLoad};
 use stripefs_rpc::Lane;
 
 use super::admission::Admission;
+use super::hot_shards::{plan_suspensions, record_shard_round};
 use super::migration::{list_source_targets, report_drain_blocker};
 use super::{Event, Reconciler, Step};
 
@@ -44,6 +45,8 @@ pub struct CopyMode {
 #[derive(Default)]
 pub struct HotFileState {
     policy: HotFilePolicy,
+    /// The destinations of shards take the writes before those of replicas do, so they have their own verdict.
+    shard_policy: HotFilePolicy,
     next_round_time: Option<BootTime>,
     is_measuring: bool,
     previous: Measurement,
@@ -67,20 +70,24 @@ impl HotFileState {
         &self.policy.slow_targets
     }
 
+    pub fn awaits_verdict(&self) -> bool {
+        self.policy.awaits_verdict() || self.shard_policy.awaits_verdict()
+    }
+
+    fn get_deciding_policy(&self) -> &HotFilePolicy {
+        if self.shard_policy.is_backed_off() { &self.shard_policy } else { &self.policy }
+    }
+
     fn is_backed_off(&self) -> bool {
-        matches!(self.policy.verdict, Verdict::BackOff(_))
+        self.get_deciding_policy().is_backed_off()
     }
 
     /// Returns `None` unless both measurements cover every source and destination.
     fn compute_round(&self, record: &FileRecord, current: &Measurement) -> Option<Round> {
         let compute_rates = |replica: &Replica| {
             let (old, new) = (self.previous.get(&replica.id)?, current.get(&replica.id)?);
-            let seconds = (new.time > old.time).then(|| (new.time - old.time).as_secs_f64())?;
-            let compute_rate = |old: u64, new: u64| new.saturating_sub(old) as f64 / seconds;
-            Some((
-                compute_rate(old.replica_bytes, new.replica_bytes),
-                compute_rate(old.target_bytes, new.target_bytes),
-            ))
+            let replica_rate = new.compute_rate(old, |counters| counters.replica_bytes);
+            replica_rate.zip(new.compute_rate(old, |counters| counters.target_bytes))
         };
         let primary_rates = record.objects.iter().filter_map(|object| compute_rates(object.get_primary()));
         let mut round =
@@ -117,12 +124,18 @@ fn find_budget(step: &Step, migration: &RunningMigration) -> SlowdownBudget {
 fn start_measurement(step: &mut Step) {
     let primaries = step.record.objects.iter().map(ObjectRecord::get_primary);
     let replicas = primaries.chain(list_moves(step.record).map(|(_, destination)| destination));
-    let locations: BTreeMap<_, _> =
-        replicas.map(|replica| (replica.id, step.cluster.get_location(replica))).collect();
+    let shards = step.record.list_shards().filter_map(|(_, shard)| shard.get_destination());
+    let shards =
+        shards.map(|shard| (step.cluster.get_location(&Replica::new(shard.replica, shard.target)), true));
+    let requests: BTreeMap<_, _> = replicas
+        .map(|replica| (step.cluster.get_location(replica), false))
+        .chain(shards)
+        .map(|(replica, is_shard)| (replica.replica, MeasureLoad { replica, is_shard }))
+        .collect();
     let controller = step.controller.clone();
     let measurement = async move {
-        let calls = locations.into_iter().map(async |(id, replica)| {
-            let call = controller.call_storage(replica.address, Lane::Control, MeasureLoad { replica });
+        let calls = requests.into_iter().map(async |(id, request)| {
+            let call = controller.call_storage(request.replica.address, Lane::Control, request);
             Some((id, controller.runtime.run_with_timeout(ROUND_INTERVAL, call).await.ok()?.ok()?))
         });
         join_all(calls).await.into_iter().flatten().collect()
@@ -175,9 +188,13 @@ impl Reconciler {
         }
         let budget = find_budget(step, migration);
         let is_mirroring = list_moves(record).any(|(object, destination)| object.is_member(destination.id));
-        let old_verdict = state.policy.verdict;
+        let old_verdict = state.get_deciding_policy().verdict;
         if let Some(current) = state.current.take() {
-            let round = state.compute_round(record, &current).unwrap_or_default();
+            // A back-off of the shards stops the copies of the replicas too, whose lag then means nothing.
+            let are_shards_backed_off = state.shard_policy.is_backed_off();
+            let round =
+                state.compute_round(record, &current).filter(|_| !are_shards_backed_off).unwrap_or_default();
+            record_shard_round(step, &mut state.shard_policy, (&state.previous, &current), budget);
             state.policy.record_round(&round, is_mirroring, budget, step.now);
             (state.previous, state.copying) = (current, BTreeSet::new());
         }
@@ -193,6 +210,7 @@ impl Reconciler {
             })
         {
             state.policy.back_off(destination.target, 1.0, f64::INFINITY, step.now);
+            state.shard_policy.back_off(destination.target, 1.0, f64::INFINITY, step.now);
         }
         let next_round_time = *state.next_round_time.get_or_insert(step.now + FIRST_ROUND_DELAY);
         if (!record.is_immutable() || state.is_backed_off())
@@ -202,7 +220,7 @@ impl Reconciler {
             (state.is_measuring, state.next_round_time) = (true, Some(step.now + ROUND_INTERVAL));
             start_measurement(step);
         }
-        let verdict = state.policy.verdict;
+        let verdict = state.get_deciding_policy().verdict;
         if verdict != old_verdict {
             tracing::info!(file = %step.file, migration = %migration.id, ?verdict, "the hot-file policy has decided");
         }
@@ -246,7 +264,8 @@ impl Reconciler {
         let blocker = format!("migration {} waits because {reason}", migration.id);
         report_drain_blocker(step, &list_source_targets(record), &blocker);
         (self.migration.admission, self.migration.last_progress) = (Admission::Unrequested, step.now);
-        let (policy, timeout) = (&self.migration.hot_file.policy, step.controller.options.hot_file_timeout);
+        let (policy, timeout) =
+            (self.migration.hot_file.get_deciding_policy(), step.controller.options.hot_file_timeout);
         if policy.first_back_off_time.is_some_and(|time| step.now - time >= timeout) {
             return Some(MigrationChange::Abort {
                 id: migration.id,
@@ -254,6 +273,9 @@ impl Reconciler {
             });
         }
         self.set_wait_reason(reason);
+        if self.migration.hot_file.shard_policy.is_backed_off() {
+            plan_suspensions(step);
+        }
         // A destination may hold the only complete copy of a degraded object.
         let is_redundant = |object: &ObjectRecord| {
             object.is_activated && !object.is_degraded(record.get_object_copy_count(object))

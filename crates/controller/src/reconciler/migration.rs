@@ -205,7 +205,10 @@ impl Reconciler {
                 && record.objects.iter().any(|object| object.list_destinations().count() > 0);
             let moved_bytes = if is_unknown { record.stored_bytes } else { total_bytes };
             return Some(MigrationChange::Swap { objects: plan_swap(cluster, record), moved_bytes });
-        } else if !unmirrored.is_empty() && ready_count == unmirrored.len() {
+        } else if !unmirrored.is_empty()
+            && ready_count == unmirrored.len()
+            && (record.is_immutable() || !self.migration.hot_file.awaits_verdict())
+        {
             #[cfg(feature = "fault-injection")]
             if step.controller.options.skips_swap_epoch_check {
                 return Some(MigrationChange::SwapWithoutEpochCheck(plan_swap(cluster, record)));

@@ -15,6 +15,7 @@ mod failure_reports;
 mod fill;
 mod generation;
 mod hot_file;
+mod hot_shards;
 mod mailbox;
 mod migration;
 mod repack;

@@ -57,6 +57,11 @@ impl Reconciler {
                     && primary.is_complete
                     && cluster.is_available(primary.target)
             });
+        if queued.is_some() && record.objects.iter().any(|object| object.write_set.is_read_only()) {
+            let reason = "the file's pool has too few available failure domains for a rewrite; \
+                          add a server, or move the file with `migrate -p` alone first";
+            self.set_wait_reason(WaitReason::Retry(reason.into()));
+        }
         let Some((id, intent)) = queued.filter(|_| is_ready) else {
             self.restripe.seal = None;
             self.update_fill_slots(step);

@@ -4,7 +4,9 @@
 //! so it does not mistake its own delay for the silence of others.
 
 mod admission;
+mod outages;
 mod pools;
+mod probes;
 mod slow_targets;
 mod spread;
 
@@ -74,6 +76,10 @@ pub struct Server {
     /// The registered process has announced its exit. Its last heartbeats may still arrive.
     has_stopped: bool,
     leader_delay: LeaderDelay,
+    /// Consecutive calls of the leader that failed while heartbeats arrived.
+    failed_probe_count: u32,
+    /// It counts as down despite its heartbeats, which use a connection that it has opened itself.
+    is_port_blocked: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -91,6 +97,8 @@ pub struct Target {
     is_stalled_alone: bool,
     /// The tick since which the target has been unavailable.
     outage_tick: Option<u64>,
+    /// The length of the same outage under earlier leaders.
+    earlier_outage_ticks: u64,
     /// The referenced replicas that remain, while the target is drained or repaired.
     evacuation_count: Option<u64>,
 }
@@ -170,6 +178,8 @@ impl ClusterMap {
                         last_relay_tick: None,
                         has_stopped: false,
                         leader_delay: LeaderDelay::Rare,
+                        failed_probe_count: 0,
+                        is_port_blocked: false,
                         heartbeat_count: 0,
                         relayed_heartbeat_count: 0,
                         regular_since_tick: self.tick,
@@ -202,11 +212,11 @@ impl ClusterMap {
         if server.has_stopped {
             return true;
         }
-        if is_suspect {
+        if is_suspect || server.is_port_blocked {
             server.regular_since_tick = self.tick;
         }
-        let mut has_changed = !server.is_up;
-        (server.is_up, server.last_heartbeat_tick) = (true, Some(self.tick));
+        let mut has_changed = server.is_up == server.is_port_blocked;
+        (server.is_up, server.last_heartbeat_tick) = (!server.is_port_blocked, Some(self.tick));
         server.heartbeat_count += 1;
         server.leader_delay = heartbeat.leader_delay;
         for report in &heartbeat.targets {
@@ -273,15 +283,7 @@ impl ClusterMap {
         let has_changed =
             self.detect_silent_servers() | self.detect_stalled_disks() | self.detect_slow_targets();
         self.has_unannounced_change |= has_changed;
-        for target in self.targets.values_mut() {
-            let server = &self.servers[&target.record.server];
-            let is_available =
-                target.is_reachable(server) && !target.is_stalled_alone && !target.speed.is_slow;
-            target.outage_tick = (!is_available).then(|| target.outage_tick.unwrap_or(tick));
-            let has_expired = target.outage_tick.is_some_and(|start| tick - start == self.grace_ticks);
-            let has_become_stable = tick - server.regular_since_tick == STABLE_TICKS;
-            self.has_unannounced_change |= has_expired || has_become_stable;
-        }
+        self.update_outages();
         self.pools.values_mut().for_each(Pool::advance_tick);
         self.update_pools();
     }
@@ -400,7 +402,9 @@ impl ClusterMap {
 
     /// Returns false once the registered process is silent toward all metadata replicas.
     pub fn may_be_running(&self, server: &Server) -> bool {
-        server.is_up || server.last_relay_tick.is_some_and(|tick| self.tick - tick <= DOWN_TICKS)
+        let blocked_tick = server.last_heartbeat_tick.filter(|_| server.is_port_blocked);
+        server.is_up
+            || server.last_relay_tick.max(blocked_tick).is_some_and(|tick| self.tick - tick <= DOWN_TICKS)
     }
 
     pub fn is_suspect(&self, server: &Server) -> bool {
@@ -431,15 +435,6 @@ impl ClusterMap {
             && self.tick - server.regular_since_tick >= STABLE_TICKS
     }
 
-    /// Returns whether a target that can return is not stable, and has been unavailable for less than `duration`.
-    pub fn has_recent_outage(&self, duration: Duration) -> bool {
-        self.targets.iter().any(|(&id, target)| {
-            !self.is_lost(id)
-                && !self.is_stable(id)
-                && target.outage_tick.is_none_or(|start| self.tick - start < count_ticks(duration))
-        })
-    }
-
     pub fn is_draining(&self, target: TargetId) -> bool {
         self.get_server(target).record.state == ServerState::Draining
     }
@@ -447,16 +442,6 @@ impl ClusterMap {
     /// Returns whether the target's data is gone, as far as anyone knows.
     pub fn is_lost(&self, target: TargetId) -> bool {
         self.get_target(target).record.is_lost || self.get_server(target).record.state == ServerState::Removed
-    }
-
-    /// Returns whether the target's replicas are to be rebuilt without waiting for its return.
-    pub fn needs_repair(&self, id: TargetId) -> bool {
-        let target = self.get_target(id);
-        self.is_lost(id)
-            || target.health == DiskHealth::Failed
-            || target
-                .outage_tick
-                .is_some_and(|start| self.tick - start >= self.grace_ticks && !self.is_available(id))
     }
 
     /// Returns whether the target remembers all that it did in `epoch`.
@@ -518,6 +503,7 @@ impl Target {
             last_stall_tick: None,
             is_stalled_alone: false,
             outage_tick: None,
+            earlier_outage_ticks: 0,
             evacuation_count: None,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stripefs_layout::{Placement, TargetId};
+use stripefs_layout::{DEFAULT_COPY_COUNT, Placement, TargetId};
 use stripefs_protocol::metadata::ServerState;
 
 use super::ClusterMap;
@@ -29,8 +29,8 @@ impl ClusterMap {
         })
     }
 
-    /// Returns `pool`, or else `None` for all pools if it has no target that is neither lost nor drained. Its files
-    /// would otherwise never be written or repaired again.
+    /// Returns `pool`, or else `None` for all pools if it is retired. Its files would otherwise
+    /// never be written or repaired again.
     pub fn resolve_pool<'a>(&self, pool: &'a Option<String>) -> &'a Option<String> {
         if self.spreads.contains_key(pool) { pool } else { &None }
     }
@@ -58,12 +58,25 @@ impl ClusterMap {
 
     /// Keeps the cost of a new file independent of the cluster's size.
     pub(super) fn update_spreads(&mut self) {
-        let targets =
-            self.targets.keys().filter(|&&target| !self.is_lost(target) && !self.is_drained(target));
-        let pools = targets.map(|&target| &self.get_server(target).record.pool).chain([&None]);
-        let spreads = BTreeSet::from_iter(pools)
+        let pools = BTreeSet::from_iter(self.servers.values().map(|server| &server.record.pool));
+        let spreads = pools
             .into_iter()
+            .filter(|pool| !self.is_pool_retired(pool))
+            .chain([&None])
             .map(|pool| (pool.clone(), self.compute_spread(self.list_targets_in_service(pool))));
         self.spreads = BTreeMap::from_iter(spreads);
+    }
+
+    /// Returns whether `pool` has no target left, or a drain of all its servers has left too few for a write set.
+    fn is_pool_retired(&self, pool: &Option<String>) -> bool {
+        let targets = self.targets.keys().copied();
+        let targets =
+            targets.filter(|&target| self.get_server(target).record.pool == *pool && !self.is_lost(target));
+        if !targets.clone().all(|target| self.is_draining(target)) {
+            return false;
+        }
+        let (drained, remaining): (Vec<_>, Vec<_>) = targets.partition(|&target| self.is_drained(target));
+        let min_domain_count = if drained.is_empty() { 1 } else { DEFAULT_COPY_COUNT.into() };
+        self.compute_spread(remaining.into_iter()).domain_count < min_domain_count
     }
 }

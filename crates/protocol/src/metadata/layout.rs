@@ -88,6 +88,8 @@ pub struct Route {
     pub is_lost: bool,
     /// The controller cannot free space for the object. Until then, a `NoSpace` from the primary may be temporary.
     pub is_full: bool,
+    /// The write set is too small for changes, so they wait for another route.
+    pub is_read_only: bool,
 }
 
 /// A layout that is in effect: no object still accepts a generation from before its last seal, unseal,

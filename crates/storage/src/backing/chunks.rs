@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -172,7 +173,9 @@ impl BackedObject {
     fn admit_read_pieces(&self, pieces: &Pieces) -> bool {
         let length = pieces.iter().map(|(_, payload)| payload.data.len() as u64).sum();
         let is_reserved = self.is_fill_reserved();
-        self.chunks.lock().stores_reads() && (is_reserved || self.target.budgets.charge_growth(length, &[]))
+        !self.is_provisional.load(Ordering::Relaxed)
+            && self.chunks.lock().stores_reads()
+            && (is_reserved || self.target.budgets.charge_growth(length, &[]))
     }
 
     async fn fetch_chunk(
@@ -181,9 +184,11 @@ impl BackedObject {
         range: Range<u64>,
         priority: CopyPriority,
     ) -> Result<Pieces, StorageError> {
-        let replica = self.replica;
+        let (replica, uncommitted_end) = (self.replica, self.uncommitted_end.load(Ordering::SeqCst));
         let unfilled_ranges = read_replica(&self.target, move |store| {
-            let range = intersect_ranges(&range, &store.get_replica_info(replica)?.attributes.backed_range);
+            let backed_range = store.get_replica_info(replica)?.attributes.backed_range;
+            let backed_range = if backed_range.end == 0 { 0..uncommitted_end } else { backed_range };
+            let range = intersect_ranges(&range, &backed_range);
             if range.is_empty() {
                 return Ok(Vec::new());
             }

@@ -16,7 +16,7 @@ mod window;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 pub(crate) use fill::run_fill;
 pub(crate) use frozen::serve_replica_map;
@@ -46,6 +46,10 @@ pub(crate) struct BackedObject {
     /// From the last `FillObject` call.
     permits_inline: AtomicBool,
     was_fill_requested: AtomicBool,
+    /// Bounds the backed range while the change that sets it is uncommitted.
+    uncommitted_end: AtomicU64,
+    /// At the last read, no fill could commit.
+    is_provisional: AtomicBool,
     /// Of the highest generation so far. The source shares them.
     routes: SharedRoutes,
     /// A chunk is a contiguous part of the stripe between two multiples of this.
@@ -93,6 +97,8 @@ impl Driver {
                     stripe,
                     permits_inline: AtomicBool::new(false),
                     was_fill_requested: AtomicBool::new(false),
+                    uncommitted_end: AtomicU64::new(0),
+                    is_provisional: AtomicBool::new(false),
                     routes,
                     chunk_bytes: opened.get_chunk_bytes().max(codeword_bytes),
                     source: Mutex::new((source, opened)),

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use stripefs_engine::{MappedRange, ReadOutput};
@@ -49,13 +50,17 @@ impl FetchedData {
     }
 }
 
-/// Fetches `unfilled_ranges`, and starts to fill them. It does not need the fill to succeed.
+/// Fetches `unfilled_ranges`, and starts to fill them. It does not need the fill to succeed. `uncommitted_end` is
+/// the end of the backed range after a provisional primary's tail.
 pub(crate) async fn read_unfilled(
     target: &Arc<Target>,
     replica: ReplicaId,
     unfilled_ranges: Vec<Range<u64>>,
+    uncommitted_end: Option<u64>,
 ) -> Result<FetchedData, StorageError> {
     access_backing(target, replica, |object| async move {
+        object.uncommitted_end.fetch_max(uncommitted_end.unwrap_or(0), Ordering::SeqCst);
+        object.is_provisional.store(uncommitted_end.is_some(), Ordering::Relaxed);
         let is_large =
             unfilled_ranges.iter().map(|range| range.end - range.start).sum::<u64>() > MAX_WAITING_READ_BYTES;
         let result = match object.fault_chunks(&unfilled_ranges, is_large).await {

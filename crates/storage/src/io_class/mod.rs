@@ -7,5 +7,5 @@ mod record_queue;
 
 pub(crate) use credits::{READ_WINDOW, WRITE_WINDOW};
 pub(crate) use link::{Direction, Link, count_attached_bytes};
-pub(crate) use load::{RecordLoad, measure_load};
+pub(crate) use load::{CodedWriteMeter, RecordLoad, measure_load};
 pub(crate) use record_queue::{QueuedRecord, RecordQueue};

@@ -23,7 +23,7 @@ impl Target {
     ) {
         let size = if let ShardChange::Put { data, .. } = &change { data.get_length() } else { 0 };
         let now = self.node.runtime.get_boot_time();
-        let load = RecordLoad { size, write_start: is_application_write.then_some(now) };
+        let load = RecordLoad { size, coded_size: 0, write_start: is_application_write.then_some(now) };
         let number = self.write_meter.start_request(now);
         self.queued_bytes.fetch_add(size, Ordering::Relaxed);
         // The store keeps the completion, so a strong reference would be a cycle.

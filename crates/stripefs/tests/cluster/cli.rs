@@ -138,3 +138,32 @@ fn bad_arguments_are_named_and_overwrite_nothing() {
     assert_eq!(fs::read(&authority_path).unwrap(), authority);
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
 }
+
+#[test]
+fn an_unknown_id_does_not_keep_other_migrations_from_being_cancelled() {
+    let cluster = TestCluster::start(3, 1);
+    cluster.create_striped_file("file", "-c 1", 1);
+    cluster.run_command("migration pause --all");
+    cluster.run_command("migrate --detach mnt/0/file");
+    let id = cluster.query_json("migration list")[0]["id"].as_u64().unwrap();
+    assert_contains(&cluster.run_failing_command(&format!("migration cancel 0 {id}")), "migration 0");
+    assert_contains(&cluster.run_command(&format!("migration list {id}")), "aborted");
+}
+
+#[test]
+fn getstripe_skips_files_that_are_deleted_during_its_walk() {
+    let cluster = TestCluster::start(2, 1);
+    for argument in ["mnt/0/tree", "stripefs:/tree"] {
+        // The long paths fill the pipe, which holds the command before its last queries.
+        let directory = cluster.get_path(0, "tree").join(vec!["d".repeat(250); 8].join("/"));
+        fs::create_dir_all(&directory).unwrap();
+        (0..600).for_each(|index| fs::write(directory.join(format!("file-{index}")), "").unwrap());
+        let mut command = cluster.build_command(&format!("getstripe -r --json {argument}"));
+        let mut child = command.stderr(std::process::Stdio::null()).spawn().unwrap();
+        let mut lines = std::io::BufRead::lines(std::io::BufReader::new(child.stdout.take().unwrap()));
+        lines.find(|line| line.as_ref().unwrap().contains("file-")).unwrap().unwrap();
+        fs::remove_dir_all(&directory).unwrap();
+        assert!(lines.count() < 599);
+        crate::fixture::expect_success(child.wait_with_output().unwrap());
+    }
+}

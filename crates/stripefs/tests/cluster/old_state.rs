@@ -261,9 +261,13 @@ fn intact_copy_serves_alone_after_a_crash_and_after_a_reboot_with_a_sealed_file(
 fn changed_failure_domain_is_reported_and_repaired() {
     let cluster = TestCluster::start(3, 1);
     let expected = cluster.create_striped_file("file", "-c 1 -o 0,1", MIB);
+    // Seals the file. An unsealed one drops a copy whose server is down, and then has no two that share a domain.
+    cluster.run_command("archive mnt/0/file");
     let [moved, spare] = [1, 2].map(NodeName::for_storage);
     cluster.kill_node(spare).unwrap();
     cluster.wait_for_health_code("SERVER_DOWN");
+    cluster.kill_node(moved).unwrap();
+    cluster.wait_for_health_code("TOO_FEW_FAILURE_DOMAINS");
     cluster.change_configuration(moved, |configuration| {
         configuration.server.failure_domain = Some("storage-0".into());
     });

@@ -222,3 +222,40 @@ async fn a_full_tier_prevents_neither_a_verification_nor_a_release() {
     sleep_seconds(5).await;
     assert!(fixture.list_objects().iter().any(|key| key.ends_with("/update")));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_is_placed_on_a_server_that_has_just_died_serves_reads() {
+    let fixture = Fixture::create_file(Cluster::start_sized(2, Default::default(), |_, _| {}).await).await;
+    // Far more chunks than may wait to be stored.
+    fixture.file.write_at(SIZE + UNIT, create_data(2, 20 * SIZE)).await.unwrap();
+    fixture.archive_and_release().await;
+    sleep_seconds(10).await;
+    let connect = fixture.cluster.disconnect_server(get_address(1));
+    assert_eq!(fixture.file.read_at(0, 1).await.unwrap(), create_data(1, 1));
+    assert_eq!(fixture.file.seek_hole(0).await, Ok(Some(SIZE)));
+    assert_eq!(read_runs(&fixture.file).await, [(1, SIZE), (0, UNIT), (2, 20 * SIZE)]);
+    fixture.file.set_size(100).await.unwrap();
+    fixture.file.set_size(SIZE).await.unwrap();
+    assert_eq!(read_runs(&fixture.file).await, [(1, 100), (0, SIZE - 100)]);
+    connect();
+    sleep_seconds(60).await;
+    assert_eq!(fixture.get_residency().await, Residency::Online);
+    assert_eq!(read_runs(&fixture.file).await, [(1, 100), (0, SIZE - 100)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_released_file_survives_the_loss_of_the_only_server_that_has_read_it() {
+    let fixture = Fixture::start().await;
+    fixture.archive_and_release().await;
+    sleep_seconds(10).await;
+    let connections = [1, 2, 3].map(|host| fixture.cluster.disconnect_server(get_address(host)));
+    sleep_seconds(10).await;
+    assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
+    fixture.cluster.stop_server(get_address(4));
+    connections.into_iter().for_each(|connect| connect());
+    let request = SetServerState { servers: vec![ServerId(3)], state: ServerState::Removed };
+    fixture.client.get_administration().call(request).await.unwrap();
+    sleep_seconds(60).await;
+    assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
+    assert_eq!(fixture.get_residency().await, Residency::Online);
+}

@@ -5,6 +5,7 @@ mod placement;
 mod read_errors;
 mod repair;
 mod repair_priority;
+mod slow_destinations;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

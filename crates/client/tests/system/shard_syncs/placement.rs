@@ -1,7 +1,7 @@
 //! A migration's placement applies to all data at its swap, and to none before.
 
 use stripefs_layout::StripingChange;
-use stripefs_protocol::metadata::{CancelMigration, MigrationCause};
+use stripefs_protocol::metadata::{CancelMigration, MigrationCause, PauseMigrations};
 
 use super::*;
 
@@ -164,5 +164,53 @@ async fn a_migration_finishes_although_its_file_gains_many_components() {
     }
     assert_eq!(setup.wait_for_migration(id).await, MigrationPhase::Finished);
     setup.wait_until_empty(&[0, 1, 2]).await;
+    file.assert_content().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_single_copy_leaves_a_pool_that_has_no_second_server() {
+    for is_sealed in [false, true] {
+        let setup = start_pools(2, 3, 0).await;
+        let mut file = setup.create_named_file("/file", Coding::Disabled, select_pool("old")).await;
+        if is_sealed {
+            file = setup.seal_file(file).await;
+        }
+        setup.destroy_servers(&[1]).await;
+        sleep_seconds(5).await;
+        file.assert_content().await;
+        let id = setup.start_migration(&file, select_pool("new"), None).await;
+        assert_eq!(setup.wait_for_migration(id).await, MigrationPhase::Finished);
+        setup.wait_until_empty(&[0]).await;
+        setup.assert_redundancy(&file, 2..5).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restripe_onto_a_server_that_has_just_died_keeps_the_file_readable() {
+    let setup = start_pools(2, 2, 0).await;
+    let file = setup.create_named_file("/file", Coding::Disabled, select_pool("old")).await;
+    let connect = setup.disconnect_server(3);
+    let (administration, change) = (setup.client.get_administration(), StripingChange::default());
+    let id =
+        administration.start_conversion(file.file.get_id(), change, select_pool("new"), None).await.unwrap();
+    sleep_seconds(10).await;
+    assert_eq!(setup.get_report(id).await.phase, MigrationPhase::Filling);
+    file.assert_content().await;
+    connect();
+    assert_eq!(setup.wait_for_migration(id).await, MigrationPhase::Finished);
+    setup.wait_until_empty(&[0, 1]).await;
+    setup.assert_redundancy(&file, 2..4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_files_of_a_pool_are_written_while_its_last_server_drains() {
+    let setup = start_pools(2, 3, 0).await;
+    setup.create_named_file("/remaining", Coding::Disabled, create_placement([0, 2])).await;
+    let pause = |id| PauseMigrations { id, ids: None, is_paused: true };
+    setup.client.get_administration().call_with_id(pause).await.unwrap();
+    let file = create_short_file(&setup).await;
+    setup.set_state(0..2, ServerState::Draining).await;
+    sleep_seconds(5).await;
+    write_units(&file, 0..UNIT_COUNT).await;
     file.assert_content().await;
 }

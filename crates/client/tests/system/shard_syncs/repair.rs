@@ -195,3 +195,45 @@ async fn a_file_is_repacked_if_no_domain_can_take_a_lost_shard() {
     file.write_during(setup.wait_until_redundant()).await;
     setup.assert_redundancy(&file, 0..5).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn leader_changes_do_not_restart_the_delay_of_a_rebuild() {
+    let setup = Setup::start(7).await;
+    let file = setup.seal_file(setup.create_file(0..6).await).await;
+    let change_leaders = async |minute_count| {
+        for _ in 0..minute_count {
+            sleep_seconds(60).await;
+            setup.cluster.consensus.set_leader(Some(0), Default::default());
+        }
+    };
+    // An outage that has ended does not count toward the next one.
+    let connect = setup.disconnect_server(0);
+    change_leaders(4).await;
+    connect();
+    change_leaders(1).await;
+    drop(setup.disconnect_server(0));
+    change_leaders(4).await;
+    assert_eq!(setup.count_shard_bytes([6]), 0);
+    change_leaders(2).await;
+    assert!(setup.count_shard_bytes([6]) > 0);
+    setup.destroy_servers(&[1]).await;
+    file.assert_content().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_sends_heartbeats_but_answers_no_call_counts_as_down() {
+    let setup = Setup::start(8).await;
+    let file = setup.seal_file(setup.create_file(0..6).await).await;
+    let connect = setup.disconnect_server(7);
+    let unblock = setup.cluster.block_port(get_address(7));
+    sleep_seconds(2).await;
+    // The blocked server is the only possible destination now.
+    setup.destroy_servers(&[0]).await;
+    sleep_seconds(3).await;
+    assert!(!setup.get_status().await.servers[6].is_up);
+    connect();
+    setup.wait_until_redundant().await;
+    setup.assert_redundancy(&file, [1]).await;
+    unblock();
+    wait_until("the server is up", async || setup.get_status().await.servers[6].is_up).await;
+}

@@ -296,7 +296,7 @@ impl GetstripeArguments {
 
     pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let access = FileAccess::new(selector, &self.paths);
-        let mut failures = FailureCounter::default();
+        let mut failures = FailureCounter::for_trees(&self.paths);
         // A stack, whose top entries have their reports.
         let mut pending: Vec<_> = self.paths.iter().rev().map(|location| (location.clone(), None)).collect();
         loop {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use indicatif::{HumanDuration, ProgressBar};
 use serde_json::{Value, json};
@@ -13,7 +13,7 @@ use stripefs_cli_common::progress::fetch_reports;
 use stripefs_client::Administration;
 use stripefs_layout::MigrationId;
 use stripefs_protocol::metadata::{
-    CancelMigration, GetMigrations, MigrationPhase, MigrationReport, PauseMigrations,
+    CancelMigration, GetMigrations, MetadataError, MigrationPhase, MigrationReport, PauseMigrations,
 };
 use stripefs_terminal::output::{
     ProgressUnit, create_progress_bar, escape_text, format_table, print_diagnostic, print_json, print_line,
@@ -266,9 +266,16 @@ impl MigrationCommand {
             }
             Self::Wait { ids } => wait_for_migrations(&administration, convert_ids(ids)).await,
             Self::Cancel { ids } => {
-                let mut swapped_ids = Vec::new();
+                let (mut swapped_ids, mut errors) = (Vec::new(), Vec::new());
                 for id in ids {
-                    match administration.call(CancelMigration { id: MigrationId(id) }).await?.phase {
+                    let report = administration.call(CancelMigration { id: MigrationId(id) }).await;
+                    if let Err(error @ stripefs_client::Error::Metadata(MetadataError::UnknownMigration(_))) =
+                        &report
+                    {
+                        errors.push(error.to_string());
+                        continue;
+                    }
+                    match report?.phase {
                         MigrationPhase::Aborted { .. } => print_line(format_args!("aborted migration {id}"))?,
                         MigrationPhase::Reverting { .. } => {
                             print_line(format_args!("migration {id} aborts once its shards have moved back"))?
@@ -277,8 +284,9 @@ impl MigrationCommand {
                     }
                 }
                 if !swapped_ids.is_empty() {
-                    bail!("migrations {swapped_ids:?} have already swapped their layouts");
+                    errors.push(format!("migrations {swapped_ids:?} have already swapped their layouts"));
                 }
+                ensure!(errors.is_empty(), errors.join("; "));
                 Ok(())
             }
         }

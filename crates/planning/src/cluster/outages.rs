@@ -1,0 +1,75 @@
+//! Times the outage of each target, across changes of the leader.
+
+use std::time::Duration;
+
+use stripefs_layout::{Epoch, TargetId};
+use stripefs_protocol::metadata::DiskHealth;
+
+use super::{ClusterMap, STABLE_TICKS, TICK_INTERVAL, Target, count_ticks};
+
+/// An outage is recorded in this many steps of the grace period, and a new leader loses less than one.
+const RECORDED_STEP_COUNT: u64 = 100;
+
+impl Target {
+    fn count_outage_ticks(&self, tick: u64) -> Option<u64> {
+        self.outage_tick.map(|start| (tick - start).saturating_add(self.earlier_outage_ticks))
+    }
+}
+
+impl ClusterMap {
+    pub(super) fn update_outages(&mut self) {
+        let tick = self.tick;
+        for target in self.targets.values_mut() {
+            let server = &self.servers[&target.record.server];
+            let is_available =
+                target.is_reachable(server) && !target.is_stalled_alone && !target.speed.is_slow;
+            // A new leader takes every target for available until it has heard otherwise.
+            if is_available && server.heartbeat_count > 0 && target.health == DiskHealth::Healthy {
+                target.earlier_outage_ticks = 0;
+            }
+            target.outage_tick = (!is_available).then(|| target.outage_tick.unwrap_or(tick));
+            let remaining_ticks = self.grace_ticks.saturating_sub(target.earlier_outage_ticks);
+            let has_expired = target.outage_tick.is_some_and(|start| tick - start == remaining_ticks);
+            let has_become_stable = tick - server.regular_since_tick == STABLE_TICKS;
+            self.has_unannounced_change |= has_expired || has_become_stable;
+        }
+    }
+
+    /// Returns what the next leader passes to [`Self::continue_outages`]. It changes only once per step.
+    pub fn list_outages(&self) -> Vec<(TargetId, Epoch, Duration)> {
+        let step_ticks = (self.grace_ticks / RECORDED_STEP_COUNT).max(STABLE_TICKS);
+        let outages = self.targets.iter().filter_map(|(&id, target)| {
+            let ticks = target.count_outage_ticks(self.tick).unwrap_or(target.earlier_outage_ticks);
+            let ticks = (ticks - ticks % step_ticks).min(self.grace_ticks);
+            let duration = TICK_INTERVAL * u32::try_from(ticks).unwrap_or(u32::MAX);
+            (ticks > 0 && !self.is_lost(id)).then(|| (id, self.get_registration(id), duration))
+        });
+        outages.collect()
+    }
+
+    pub fn continue_outages(&mut self, outages: &[(TargetId, Epoch, Duration)]) {
+        for &(id, registration, duration) in outages {
+            if self.targets.contains_key(&id) && self.get_registration(id) == registration {
+                self.targets[&id].earlier_outage_ticks = count_ticks(duration);
+                self.has_unannounced_change = true;
+            }
+        }
+    }
+
+    /// Returns whether a target that can return is not stable, and has been unavailable for less than `duration`.
+    pub fn has_recent_outage(&self, duration: Duration) -> bool {
+        self.targets.iter().any(|(&id, target)| {
+            !self.is_lost(id)
+                && !self.is_stable(id)
+                && target.outage_tick.is_none_or(|start| self.tick - start < count_ticks(duration))
+        })
+    }
+
+    /// Returns whether the target's replicas are to be rebuilt without waiting for its return.
+    pub fn needs_repair(&self, id: TargetId) -> bool {
+        let target = self.get_target(id);
+        self.is_lost(id)
+            || target.health == DiskHealth::Failed
+            || (target.count_outage_ticks(self.tick) >= Some(self.grace_ticks) && !self.is_available(id))
+    }
+}

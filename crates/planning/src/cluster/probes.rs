@@ -1,0 +1,39 @@
+//! Detects servers that send heartbeats but accept no connection, as behind a firewall.
+
+use stripefs_layout::{Epoch, ServerId};
+
+use super::ClusterMap;
+
+const MAX_FAILED_PROBE_COUNT: u32 = 3;
+
+impl ClusterMap {
+    /// Records the result of a call to the process with `registration`.
+    pub fn record_probe(&mut self, id: ServerId, registration: Epoch, is_answered: bool) {
+        let Some(server) = self.servers.get(&id).filter(|server| server.record.registration == registration)
+        else {
+            return;
+        };
+        // Silence has its own detection, and a server that returns from it must not wait for a probe.
+        let failed_count = match (is_answered, self.is_suspect(server) || server.heartbeat_count == 0) {
+            (true, _) => 0,
+            (false, true) => return,
+            (false, false) => server.failed_probe_count.saturating_add(1),
+        };
+        let is_blocked = failed_count >= MAX_FAILED_PROBE_COUNT
+            && (server.is_port_blocked || self.are_most_probes_answered());
+        let server = &mut self.servers[&id];
+        server.failed_probe_count = failed_count;
+        if !std::mem::replace(&mut server.is_port_blocked, is_blocked) && is_blocked {
+            tracing::warn!(
+                server = %id, name = ?server.record.name, address = %server.record.address,
+                "storage server counts as down: it sends heartbeats, but its address answers no call"
+            );
+        }
+    }
+
+    /// Otherwise the fault more likely is the leader's.
+    fn are_most_probes_answered(&self) -> bool {
+        let live = self.servers.values().filter(|server| !self.is_suspect(server));
+        2 * live.clone().filter(|server| server.failed_probe_count > 0).count() <= live.count()
+    }
+}
