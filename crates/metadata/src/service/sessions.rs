@@ -133,7 +133,10 @@ impl Leader {
         match self.with_sessions(|table| table.mark_closed(session).then(|| table.check_session(session))) {
             Some(Ok(())) => self.end_session(session).await,
             // An expired session keeps its locks until its last write has timed out.
-            Some(Err(_)) => self.confirm_term().await,
+            Some(Err(_)) => {
+                self.with_sessions(|table| table.clear_open_files(session));
+                self.run_with_confirmation(self.commit_all_open_files()).await
+            }
             None => self.close_retention(credential_name, session).await,
         }
     }

@@ -516,3 +516,14 @@ async fn a_silent_session_ends_although_every_term_is_shorter_than_its_grace_per
     }
     assert_eq!(fixture.call(GetStatus).await.unwrap().session_count, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_close_of_an_evicted_session_survives_a_leader_change() {
+    let fixture = Fixture::start();
+    let (session, file) = open_unlinked_file(&fixture).await;
+    fixture.call(EvictSession { session }).await.unwrap();
+    fixture.call(CloseSession { session }).await.unwrap();
+    fixture.change_leader();
+    sleep(2 * SESSION_TIMEOUT).await;
+    assert!(is_deleted_soon(&fixture, file).await);
+}

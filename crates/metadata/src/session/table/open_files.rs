@@ -97,6 +97,14 @@ impl SessionTable {
         Ok(rows.insert_key(&mut self.open_file_updates, id, key))
     }
 
+    /// Queues the deletion of all rows of the session `id`, so that no later leader retains its files.
+    pub fn clear_open_files(&mut self, id: SessionId) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        let keys = BTreeSet::from_iter(std::mem::take(&mut session.open_files).keys.into_keys());
+        let updates = keys.into_iter().map(|key| OpenFileUpdate { session: id, key, is_open: false });
+        self.open_file_updates.updates.extend(updates);
+    }
+
     /// Queues the deletion of the rows of closed files, and replaces idle ranges by their open files.
     pub fn trim_open_files(&mut self) {
         if !self.recovery_time_left.is_zero() {
