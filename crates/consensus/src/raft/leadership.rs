@@ -24,6 +24,9 @@ const FIRST_QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
 /// commit without it, but each query that misses its cache would wait for its disk. It also resigns when one query
 /// or command has waited this long for its disk.
 const OWN_DISK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A leader that has asked for a transfer does not campaign for this long. It would win with an entry that its fault has kept
+/// from the others.
+const ABSTENTION_DURATION: Duration = Duration::from_millis(2500);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Further proposals wait with their callers, and are withdrawn if those are dropped.
 const MAX_QUEUED_PROPOSAL_COUNT: usize = 8192;
@@ -88,6 +91,14 @@ pub(super) async fn transfer_leadership(raft: &Raft) -> bool {
     let rank = |id: &NodeId| {
         (!is_reachable(&metrics, *id), get_lag(&metrics, *id), std::cmp::Reverse(last_reply(id)))
     };
+    if has_follower_quorum(&metrics) {
+        let raft = raft.clone();
+        raft.runtime_config().elect(false);
+        tokio::spawn(async move {
+            sleep(ABSTENTION_DURATION).await;
+            raft.runtime_config().elect(true);
+        });
+    }
     match others.min_by_key(rank) {
         Some(successor) => raft.trigger().transfer_leader(successor).await.is_ok(),
         None => false,

@@ -27,10 +27,12 @@ pub(super) enum Request {
         target: NodeId,
         request: RaftRequest,
     },
-    /// Returns whether the sender answers a probe at its `address`.
+    /// Returns whether the sender answers a large `Echo` at its `address`.
     CallBack {
         address: SocketAddr,
     },
+    /// Returns its payload.
+    Echo(bytes::Bytes),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,7 +1,10 @@
-//! Finds a leader that nobody can call. Raft would keep it, because a leader opens its connections itself.
+//! Finds a leader that nobody can call, or only with small packets. Raft would keep it, because a leader opens its
+//! connections itself, and its heartbeats are small.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::async_runtime::watch::WatchReceiver;
@@ -9,9 +12,21 @@ use stripefs_rpc::Lane;
 
 use super::Raft;
 use super::message::Request;
+use super::node::Node;
 use super::replica::Replica;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Exceeds a jumbo frame.
+static ECHO_PAYLOAD: [u8; 10_000] = [0; _];
+
+impl Node {
+    /// Returns whether packets of any size pass to the replica at `address` and back.
+    pub(super) async fn check_link(&self, address: SocketAddr) -> bool {
+        let request = Request::Echo(Bytes::from_static(&ECHO_PAYLOAD));
+        self.call_replica::<Bytes>(address, Lane::Control, request).await.is_ok()
+    }
+}
 
 impl Replica {
     /// Returns once a majority of the voters has failed to call this replica, although it can call them.
@@ -25,6 +40,17 @@ impl Replica {
             for (&id, &recorded_address) in membership.nodes() {
                 if id != node.id && voters.contains(&id) {
                     let follower_address = node.get_address(id, recorded_address);
+                    // Keeps the connection for log entries open, because no new one may be possible later.
+                    let sender = node.clone();
+                    self.runtime.spawn(async move {
+                        sender
+                            .call_replica::<Bytes>(
+                                follower_address,
+                                Lane::Data(0),
+                                Request::Echo(Bytes::new()),
+                            )
+                            .await
+                    });
                     replies.push(node.call_replica::<bool>(
                         follower_address,
                         Lane::Control,

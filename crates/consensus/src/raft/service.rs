@@ -77,9 +77,9 @@ impl Replica {
                 reply
             }
             Request::CallBack { address } => {
-                let is_reachable = node.send_probe(address, Default::default()).await.is_ok();
-                Ok(Frame::encode(&Ok::<_, Refusal>(is_reachable)))
+                Ok(Frame::encode(&Ok::<_, Refusal>(node.check_link(address).await)))
             }
+            Request::Echo(payload) => Ok(Frame::encode(&Ok::<_, Refusal>(payload))),
             Request::Raft { target, .. } if target != node.id => Err(Refusal::WrongTarget(node.id)),
             Request::Raft { request, .. } => {
                 let raft = self.raft.get().ok_or_else(|| Refusal::from_cause("the replica is starting"))?;

@@ -55,6 +55,8 @@ pub struct Network {
     pub blocked: BTreeSet<(usize, usize)>,
     /// Pairs for which only log entries and snapshots fail.
     pub blocked_data: BTreeSet<(usize, usize)>,
+    /// The replica whose link carries no request above 1,400 bytes.
+    pub small_mtu_index: Option<usize>,
     /// The callee of each call on the background lane, which carries snapshot chunks.
     pub snapshot_calls: Vec<usize>,
     /// Snapshot chunks fail once this many were sent.
@@ -87,6 +89,8 @@ impl Transport for Endpoint {
         let link = (self.index, usize::from(address.port()));
         let mut network = self.network.lock();
         let is_blocked = network.blocked.contains(&link)
+            || (request.get_size() > 1400
+                && network.small_mtu_index.is_some_and(|index| index == link.0 || index == link.1))
             || !network.services.contains_key(&self.index)
             || (lane != Lane::Control && network.blocked_data.contains(&link))
             || (lane == Lane::Background

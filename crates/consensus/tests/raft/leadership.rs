@@ -209,12 +209,41 @@ async fn the_log_is_bounded_in_bytes_although_a_follower_hangs() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_leader_that_no_follower_can_call_is_replaced() {
+/// Waits until another replica leads after `inject_fault`, which gets the indexes of the leader and its followers.
+async fn assert_leader_is_replaced(inject_fault: impl AsyncFnOnce(&Cluster, usize, [usize; 2])) {
     let cluster = Cluster::start(3).await;
     let [leader, followers @ ..] = cluster.wait_for_roles::<3>().await;
-    cluster.network.lock().blocked.extend(followers.map(|follower| (follower, leader)));
+    inject_fault(&cluster, leader, followers).await;
     let find_successor =
         || followers.into_iter().find(|index| cluster.stores[index].get_leader_term().is_ok());
     wait_until("a follower leads", find_successor).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_no_follower_can_call_is_replaced() {
+    assert_leader_is_replaced(async |cluster, leader, followers| {
+        cluster.network.lock().blocked.extend(followers.map(|follower| (follower, leader)));
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_whose_link_drops_large_packets_is_replaced() {
+    assert_leader_is_replaced(async |cluster, leader, _| {
+        cluster.network.lock().small_mtu_index = Some(leader)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_transfer_succeeds_although_only_the_leader_has_the_last_entry() {
+    assert_leader_is_replaced(async |cluster, leader, followers| {
+        cluster.network.lock().blocked_data.extend(followers.map(|follower| (leader, follower)));
+        let store = &cluster.stores[&leader];
+        let proposal = tokio::spawn(store.propose_command("key=x".into()));
+        let is_appended = || proposal.is_finished() || store.list_replicas()[followers[0]].lag > 0;
+        wait_until("the leader has appended the entry", || is_appended().then_some(())).await;
+        store.transfer_leadership().await;
+    })
+    .await;
 }
