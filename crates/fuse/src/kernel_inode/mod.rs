@@ -305,9 +305,9 @@ impl KernelInode {
         PendingWrite { inode: self, id, is_stored: false, offset, position }
     }
 
-    /// Returns whether the kernel may have taken `size` from its cache.
-    pub(crate) fn may_be_kernel_size(&self, size: u64) -> bool {
-        self.state.lock().may_be_kernel_size(size)
+    /// Returns whether the kernel may have taken the `size` of a truncate from its cache.
+    pub(crate) fn classify_truncate(&self, request_id: u64, size: u64) -> bool {
+        self.state.lock().classify_truncate(request_id, size)
     }
 }
 

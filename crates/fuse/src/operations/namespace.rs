@@ -43,9 +43,9 @@ impl FileSystem {
         let open_file = handle.and_then(|handle| self.files.get(handle).ok());
         let inode = self.acquire_inode(file);
         let holder = if changes.size.is_some() { LockHolder::Truncate } else { LockHolder::SizeUser };
-        // The request retires the sizes that the kernel may have read before it, as it has in an earlier worker.
+        // The request retires the sizes that the kernel may have read before it.
         let may_be_kernel_size =
-            caller.is_resent || changes.size.is_some_and(|size| inode.may_be_kernel_size(size));
+            changes.size.is_some_and(|size| inode.classify_truncate(caller.request_id, size));
         let request = inode.begin_locked_request(holder);
         if changes.size.is_some_and(|size| size > MAX_FILE_SIZE) {
             // This also ends the kernel's own truncate to an inflated size.

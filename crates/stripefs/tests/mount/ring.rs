@@ -219,6 +219,23 @@ fn ring_truncate_changes_the_size() {
 }
 
 #[test]
+fn resent_ring_truncate_changes_the_size() {
+    crate::workers::run_with_mounts(1, "defaults", |cluster| {
+        let file = cluster.open_file(0, "file");
+        file.write_all_at(&[1; 100], 0).unwrap();
+        let pause = pause_storage_servers(cluster);
+        let truncater = std::thread::spawn(move || {
+            let request = opcode::Ftruncate::new(types::Fd(file.as_raw_fd()), 10).build();
+            run_in_ring(&mut IoUring::new(1).unwrap(), request).map(|_| file)
+        });
+        crate::asynchronous_calls::wait_for_running_request(cluster);
+        crate::workers::inject_fault(cluster, crate::workers::REPLACE);
+        drop(pause);
+        assert_eq!(read_content(&truncater.join().unwrap().unwrap()), [1; 10]);
+    });
+}
+
+#[test]
 fn linked_append_overwrites_no_record_of_another_mount_while_its_thread_sleeps() {
     let directory = SharedDirectory::create();
     let (mut file, mut ring) = (open_direct(&directory.get_path(0, "log")), IoUring::new(8).unwrap());

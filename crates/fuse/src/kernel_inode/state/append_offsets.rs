@@ -18,6 +18,8 @@ pub(super) struct AppendOffsets {
     pub(super) sizes: Option<Bounds>,
     /// The offset of the next request of a long append.
     pub(super) continuation: Option<u64>,
+    /// The ID of the latest request for a truncate to one of `sizes`. It retires them, and can be resent afterwards.
+    truncate_id: Option<u64>,
 }
 
 /// It is persistent because a request outlives the worker that has given the kernel its offset.
@@ -120,6 +122,15 @@ impl CacheState {
     pub(crate) fn may_be_overtaken_append(&self, offset: u64) -> bool {
         self.users.has_appended
             && self.append_offsets.sizes.is_some_and(|sizes| sizes.min == offset && offset < sizes.max)
+    }
+
+    /// Returns whether the kernel may have taken the `size` of a truncate from its cache.
+    pub(crate) fn classify_truncate(&mut self, request_id: u64, size: u64) -> bool {
+        if self.may_be_kernel_size(size) {
+            self.append_offsets.truncate_id = Some(request_id);
+            self.update_append_record();
+        }
+        self.append_offsets.truncate_id == Some(request_id)
     }
 
     pub(crate) fn may_be_kernel_size(&self, size: u64) -> bool {
