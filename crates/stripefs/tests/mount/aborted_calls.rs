@@ -180,3 +180,23 @@ fn close_that_a_crash_has_aborted_releases_its_locks() {
         drop(writer.handle.join().unwrap());
     });
 }
+
+#[test]
+fn killed_cleaner_is_replaced() {
+    let cluster = start_cluster(1);
+    let status =
+        fs::read_to_string(format!("/proc/{}/status", cluster.get_worker_id(MOUNT).unwrap())).unwrap();
+    let parent_line = status.lines().find(|line| line.starts_with("PPid:")).unwrap();
+    let find_cleaner = || {
+        fs::read_dir("/proc").unwrap().flatten().find_map(|entry| {
+            let status = fs::read_to_string(entry.path().join("status")).ok()?;
+            let is_cleaner =
+                status.starts_with("Name:\tstripefs-clean") && status.lines().any(|line| line == parent_line);
+            rustix::process::Pid::from_raw(entry.file_name().to_str().filter(|_| is_cleaner)?.parse().ok()?)
+        })
+    };
+    wait_until("the cleaner runs", || find_cleaner().is_some());
+    let old_id = find_cleaner().unwrap();
+    rustix::process::kill_process(old_id, rustix::process::Signal::KILL).unwrap();
+    wait_until("another cleaner runs", || find_cleaner().is_some_and(|id| id != old_id));
+}

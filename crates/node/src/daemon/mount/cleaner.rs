@@ -5,8 +5,6 @@
 
 use std::io::{self, Read};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use rustix::io::Errno;
@@ -14,22 +12,38 @@ use rustix::time::{ClockId, clock_gettime};
 use stripefs_fuse::drop_abandoned_pages;
 use stripefs_handover::{Observer, SharedMemory};
 use stripefs_protocol::timing::WORKER_HEARTBEAT_INTERVAL;
+use tokio::process::Command;
 
 /// The process has this name, and no arguments.
 pub const CLEANER_NAME: &str = "stripefs-cleaner";
 /// A blocked worker exits as soon as it gets the page's lock.
 const CLEANUP_DURATION: Duration = Duration::from_secs(10);
+const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// The kernel refuses a buffer that could not hold the largest request.
 const REQUEST_BUFFER_SIZE: usize = 17 << 20;
 /// The size of `fuse_out_header`.
 const REPLY_SIZE: u32 = 16;
 
-/// The cleaner reads from `device` once the result is dropped, or this process has exited.
-pub fn start_cleaner(device: OwnedFd, memory: &SharedMemory) -> io::Result<Child> {
+/// Keeps a cleaner running, which reads from `device` once this process has exited.
+pub fn start_cleaner(device: OwnedFd, memory: &SharedMemory) -> io::Result<()> {
     let mut command = Command::new("/proc/self/exe");
     // A signal to the supervisor's process group must not reach it.
     command.arg0(CLEANER_NAME).process_group(0).current_dir("/");
-    command.stdin(Stdio::piped()).stdout(device).stderr(memory.open_observer()?.0).spawn()
+    let (reader, writer) = io::pipe()?;
+    let mut cleaner = command.stdin(reader).stdout(device).stderr(memory.open_observer()?.0).spawn()?;
+    tokio::spawn(async move {
+        let _writer = writer;
+        loop {
+            let status = cleaner.wait().await;
+            tracing::warn!(?status, "the cleaner has exited; starting another");
+            tokio::time::sleep(RESTART_DELAY).await;
+            match command.spawn() {
+                Ok(child) => cleaner = child,
+                Err(error) => tracing::error!("cannot start the cleaner process: {error}"),
+            }
+        }
+    });
+    Ok(())
 }
 
 fn open_memory() -> io::Result<Observer> {

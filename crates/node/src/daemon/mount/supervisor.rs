@@ -69,8 +69,7 @@ pub fn run_supervisor(configuration: &Configuration) -> Result<()> {
             detach_mounts(&mount_point)?;
         }
         let mount = Mount::create(&mount_point, &options)?;
-        let _cleaner = start_cleaner(mount.create_request_device()?, &memory)
-            .context("cannot start the cleaner process")?;
+        start_cleaner(mount.create_request_device()?, &memory).context("cannot start the cleaner process")?;
         description.features = Some(mount.get_features());
         for feature in mount.get_features().list_missing_features() {
             tracing::warn!("the kernel lacks {feature}");
