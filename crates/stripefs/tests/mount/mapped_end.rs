@@ -10,7 +10,7 @@ use crate::system_calls::*;
 const RECORD_SIZE: usize = 8;
 const FILE_SIZE: usize = 4000;
 
-fn extend_beside_stores(writer_index: usize, changes_mode: bool) {
+fn extend_beside_stores(writer_index: usize) {
     let directory = SharedDirectory::create();
     let files = directory.open_on_both_mounts("file");
     let expected = generate_data(1, FILE_SIZE);
@@ -32,9 +32,6 @@ fn extend_beside_stores(writer_index: usize, changes_mode: bool) {
         // Storing the same byte dirties the page, and makes its write-back immediate.
         while !writer.is_finished() {
             mapping.store_byte(0, expected[0]);
-            if changes_mode {
-                rustix::fs::fchmod(&files[0], 0o644.into()).unwrap();
-            }
             start_write_back(&files[0]);
             assert_cached_content(0);
         }
@@ -50,15 +47,37 @@ fn start_write_back(file: &std::fs::File) {
 
 #[test]
 fn write_back_keeps_the_bytes_of_a_remote_extension() {
-    extend_beside_stores(1, false);
+    extend_beside_stores(1);
 }
 
 #[test]
 fn write_back_keeps_the_bytes_of_a_local_extension() {
-    extend_beside_stores(0, false);
+    extend_beside_stores(0);
 }
 
 #[test]
 fn chmod_keeps_the_bytes_of_a_remote_extension() {
-    extend_beside_stores(1, true);
+    let directory = SharedDirectory::create();
+    let [local, remote] = directory.open_on_both_mounts("file");
+    let expected = generate_data(1, FILE_SIZE / 2);
+    local.write_all_at(&expected[..RECORD_SIZE], 0).unwrap();
+    let mapping = Mapping::new(&local, RECORD_SIZE);
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for (index, record) in expected.chunks(RECORD_SIZE).enumerate().skip(1) {
+                remote.write_all_at(record, (index * RECORD_SIZE) as u64).unwrap();
+            }
+        });
+        run_in_parallel(2, |rank| {
+            while !writer.is_finished() {
+                match rank {
+                    0 => mapping.store_byte(0, mapping.load_byte(0).wrapping_add(1)),
+                    _ => rustix::fs::fchmod(&local, 0o644.into()).unwrap(),
+                }
+                thread::sleep(std::time::Duration::from_millis(1));
+            }
+        });
+    });
+    mapping.sync_pages();
+    assert!(read_content(&remote)[1..] == expected[1..], "a write-back has erased bytes");
 }
