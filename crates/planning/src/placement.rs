@@ -139,7 +139,16 @@ impl<'a> Candidates<'a> {
 
     fn has_space(&self, target: TargetId) -> bool {
         self.cluster.get_space(target).has_free_space(self.required_bytes)
-            && (self.includes_full_pools || !self.cluster.is_pool_full(target))
+            && (self.includes_full_pools || !self.is_pool_excluded(target))
+    }
+
+    /// Outdated usage may be all that puts a pool at its limit, which matters only to a file without an alternative.
+    fn is_pool_excluded(&self, target: TargetId) -> bool {
+        let cluster = self.cluster;
+        cluster.is_pool_full(target)
+            || (self.pool.is_none()
+                && cluster.get_pool(target).space.is_at_limit()
+                && cluster.has_pool_below_limit())
     }
 
     /// Lists the candidates in ring order, from index `start` of the ring.
