@@ -121,6 +121,11 @@ impl Manifest {
         Ok(manifest)
     }
 
+    /// Differs from the size of the copy after a truncate of the released file.
+    pub fn get_file_size(&self) -> u64 {
+        self.label.as_ref().map_or(self.copy.size, |label| label.size)
+    }
+
     pub(crate) fn apply_update(&mut self, update: ManifestUpdate) {
         let description = &mut self.description;
         (description.uid, description.gid, description.mode) = (update.uid, update.gid, update.mode);

@@ -52,8 +52,12 @@ pub(crate) struct Inode {
 }
 
 pub(crate) fn get_inode(view: &dyn View, file: FileId) -> Result<Inode> {
-    let inode = INODES.get_row(view, &file)?.ok_or(FileError::StaleHandle)?;
-    Ok(Inode { access_acl: inode.read_acl(view, ACCESS_ACL_ATTRIBUTE)?, ..inode })
+    Ok(find_inode(view, file)?.ok_or(FileError::StaleHandle)?)
+}
+
+pub(crate) fn find_inode(view: &dyn View, file: FileId) -> Result<Option<Inode>, StoreError> {
+    let Some(inode) = INODES.get_row(view, &file)? else { return Ok(None) };
+    Ok(Some(Inode { access_acl: inode.read_acl(view, ACCESS_ACL_ATTRIBUTE)?, ..inode }))
 }
 
 impl Inode {

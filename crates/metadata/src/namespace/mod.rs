@@ -25,7 +25,7 @@ pub(crate) use extended_attributes::{
     get_extended_attribute, is_acl_attribute, list_extended_attributes, set_extended_attribute,
 };
 pub(crate) use find::find_files;
-pub(crate) use inode::{Inode, get_inode};
+pub(crate) use inode::{Inode, find_inode, get_inode};
 pub(crate) use lease_queries::{LeaseCandidate, list_lease_candidates, read_candidate};
 pub(crate) use permissions::WRITE;
 pub(crate) use queries::{

@@ -29,7 +29,7 @@ use super::shared_sizes::SharedSizes;
 use super::truncate_gates::TruncateGates;
 use crate::failure::{Failure, Result};
 use crate::session::{LockWaiters, ReportTable, SessionTable};
-use crate::state::tables::{INODES, OPEN_FILES, RETAINED_FILES, SESSIONS};
+use crate::state::tables::{OPEN_FILES, RETAINED_FILES, SESSIONS};
 use crate::state::{Change, Command, Reply, check_schema};
 
 const LAZY_CONFIRMATION_MILLISECONDS: u64 = 25;
@@ -111,7 +111,7 @@ async fn commit_command<T: DeserializeOwned>(store: &dyn ReplicatedStore, comman
 }
 
 fn get_owner(view: &dyn View, file: FileId) -> Result<Option<(FileOwner, u16, Timestamp)>, StoreError> {
-    Ok(INODES.get_row(view, &file)?.map(|inode| {
+    Ok(crate::namespace::find_inode(view, file)?.map(|inode| {
         (FileOwner { uid: inode.uid, gid: inode.gid }, inode.get_mode_without_acl(), inode.change_time)
     }))
 }

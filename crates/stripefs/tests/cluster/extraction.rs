@@ -77,3 +77,38 @@ fn a_directory_gets_the_path_of_a_file_that_was_archived_earlier() {
     assert_eq!(fs::read(output.path().join("next/part")).unwrap(), b"part");
     assert_eq!(fs::read_dir(output.path()).unwrap().count(), 3);
 }
+
+#[test]
+fn the_mask_of_an_acl_does_not_become_the_permissions_of_the_group() {
+    let (cluster, output) = (archive_tree(), tempfile::tempdir().unwrap());
+    // The owner, user 1001 and the mask permit reads and writes. The group and the others have no permission.
+    let entries = [
+        (0x01_u16, 6_u16, u32::MAX),
+        (0x02, 6, 1001),
+        (0x04, 0, u32::MAX),
+        (0x10, 6, u32::MAX),
+        (0x20, 0, u32::MAX),
+    ];
+    let mut acl = 2_u32.to_le_bytes().to_vec();
+    for (tag, permissions, id) in entries {
+        acl.extend([&tag.to_le_bytes()[..], &permissions.to_le_bytes(), &id.to_le_bytes()].concat());
+    }
+    let flags = rustix::fs::XattrFlags::empty();
+    rustix::fs::setxattr(cluster.get_path(0, "run/next"), "system.posix_acl_access", &acl, flags).unwrap();
+    cluster.run_command("archive mnt/0/run");
+    cluster.run_command(&format_command("/run", output.path()));
+    assert_eq!(fs::metadata(output.path().join("next")).unwrap().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn the_truncates_of_a_released_file_apply() {
+    let (cluster, directory) = (archive_tree(), tempfile::tempdir().unwrap());
+    cluster.run_command("release mnt/0/run");
+    let (file, output) = (cluster.open_file(0, "run/current"), directory.path().join("output"));
+    [3, 5].into_iter().for_each(|size| file.set_len(size).unwrap());
+    wait_until("the extracted file has the new content", || {
+        _ = fs::remove_dir_all(&output);
+        cluster.run_command(&format_command("/run", &output));
+        fs::read(output.join("current")).unwrap() == b"cur\0\0"
+    });
+}

@@ -131,7 +131,8 @@ impl ListArguments {
             let print_copy = |reader: CopyReader| {
                 let (copy, description) = (reader.get_manifest().copy, &reader.get_manifest().description);
                 if !self.json {
-                    let (size, path) = (format_size(copy.size), escape_text(&description.path));
+                    let (size, path) =
+                        (format_size(reader.get_manifest().get_file_size()), escape_text(&description.path));
                     return print_line(format_args!(
                         "{} {:>8} {size:>10}  {path}",
                         archive.get_id(),
@@ -142,7 +143,7 @@ impl ListArguments {
                     "archive": archive.get_id().to_string(),
                     "copy": copy.id,
                     "path": get_path(&reader).to_string_lossy(),
-                    "size": copy.size,
+                    "size": reader.get_manifest().get_file_size(),
                     "modification_time": description.modification_time.seconds,
                     "archive_time": description.archive_time.seconds,
                 }))
@@ -156,7 +157,9 @@ impl ListArguments {
 
 /// The output appears complete or not at all.
 async fn extract_copy(reader: &CopyReader, output_path: &Path, output_root: &Path) -> Result<()> {
-    let (size, description) = (reader.get_manifest().copy.size, &reader.get_manifest().description);
+    let (size, description) = (reader.get_manifest().get_file_size(), &reader.get_manifest().description);
+    let label = reader.get_manifest().label.as_ref();
+    let valid_length = label.map_or(size, |label| label.valid_length);
     let (parent, name) = output_path.parent().zip(output_path.file_name()).context("it already exists")?;
     let directory = OutputDirectory::create_path(parent, output_root)?;
     let path = directory.get_path().join(name);
@@ -165,7 +168,9 @@ async fn extract_copy(reader: &CopyReader, output_path: &Path, output_root: &Pat
     let file = output.as_file();
     file.set_len(size)?;
     let progress = create_progress_bar("extracting", ProgressUnit::Bytes, size);
-    let reads = stream::iter(reader.list_chunk_ranges()).map(|range| reader.read_data(range));
+    let ranges = reader.list_chunk_ranges().map(|range| range.start..range.end.min(valid_length));
+    let reads =
+        stream::iter(ranges.take_while(|range| !range.is_empty())).map(|range| reader.read_data(range));
     let mut chunks = reads.buffered(CONCURRENT_CHUNK_COUNT);
     while let Some(parts) = chunks.try_next().await? {
         for (offset, data) in parts {
@@ -177,7 +182,7 @@ async fn extract_copy(reader: &CopyReader, output_path: &Path, output_root: &Pat
         fchown(file, Some(description.uid), Some(description.gid))?;
     }
     file.set_permissions(Permissions::from_mode(u32::from(description.mode) & 0o777))?;
-    file.set_modified(description.modification_time.into())?;
+    file.set_modified(label.map_or(description.modification_time, |label| label.modification_time).into())?;
     file.sync_all()?;
     output.persist_noclobber(path)?;
     directory.flush_names()
