@@ -27,6 +27,8 @@ struct Content {
     dirty_bytes: Option<Bytes>,
     size: u64,
     loss_time: Option<Instant>,
+    /// The kernel sends no write-back meanwhile.
+    is_truncating: bool,
 }
 
 struct Kernel {
@@ -42,6 +44,9 @@ impl PageCache for Kernel {
             if recall.ranges.iter().any(|range| range.start < UNIT) {
                 let dirty_bytes = content.lock().dirty_bytes.take();
                 if let Some(data) = dirty_bytes {
+                    while content.lock().is_truncating {
+                        sleep(INVALIDATION_TIME).await;
+                    }
                     file.write_back(0, data.clone(), Vec::from_iter(Some(0..data.len())), None)
                         .await
                         .unwrap();
@@ -756,4 +761,27 @@ async fn concurrent_late_write_backs_do_not_evict_each_others_watches() {
     };
     futures::future::try_join_all((0..COUNT as u64).map(write_back)).await.unwrap();
     assert_eq!((read_runs(&mount.file).await, watch_count.load(Relaxed)), (vec![(2, COUNT as u64)], COUNT));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_truncate_does_not_wait_for_the_recall_that_it_blocks() {
+    let cluster = Cluster::start().await;
+    let (writer, _, reader) = start_writer_and_mount(&cluster).await;
+    let mount = Mount::start(&cluster).await;
+    mount.read_page(PageLeaseLevel::WritablePages).await;
+    mount.content.lock().dirty_bytes = Some(create_data(2, 2));
+    mount.content.lock().is_truncating = true;
+    let truncate = async {
+        sleep(PROMPT_REPLY_TIME).await;
+        assert!(measure_duration(mount.file.set_size(20)).await < PROMPT_REPLY_TIME);
+        assert_eq!(reader.get_size(), 20);
+        sleep(PROMPT_REPLY_TIME).await;
+        mount.content.lock().is_truncating = false;
+    };
+    tokio::join!(writer.write_at(1, create_data(3, 1)), truncate).0.unwrap();
+    assert_eq!(
+        read_runs(&writer).await,
+        [(2, 1), (3, 1), (1, 8), (0, 10)],
+        "the write must wait for the store"
+    );
 }

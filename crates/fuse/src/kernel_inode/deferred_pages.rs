@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use stripefs_client::{Bytes, FileId};
@@ -30,6 +31,7 @@ impl Persistent for DeferredPage {
 
 struct Entry {
     serial_number: u64,
+    arrival_time: Instant,
     record: Record<DeferredPage>,
     /// Otherwise its write-back had begun before the reply, and still stores it.
     is_queued: bool,
@@ -61,7 +63,10 @@ impl DeferredPages {
     pub(super) fn insert_page(&mut self, offset: u64, record: Record<DeferredPage>, is_queued: bool) {
         PAGE_COUNT.fetch_add(1, Ordering::SeqCst);
         self.last_serial_number += 1;
-        self.entries.insert(offset, Entry { serial_number: self.last_serial_number, record, is_queued });
+        self.entries.insert(
+            offset,
+            Entry { serial_number: self.last_serial_number, arrival_time: Instant::now(), record, is_queued },
+        );
         self.queue.extend(is_queued.then_some(offset));
     }
 
@@ -77,6 +82,10 @@ impl DeferredPages {
 
     pub(super) fn has_page(&self, range: &Range<u64>, max_serial_number: u64) -> bool {
         self.list_pages(range).any(|(_, entry)| entry.serial_number <= max_serial_number)
+    }
+
+    pub(super) fn get_last_arrival_time(&self, range: &Range<u64>) -> Instant {
+        self.list_pages(range).map(|(_, entry)| entry.arrival_time).max().unwrap_or_else(Instant::now)
     }
 
     /// Returns the offsets and the data to store next: the shortest of `awaited_ranges`, and the oldest pages.

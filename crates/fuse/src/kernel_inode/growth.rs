@@ -3,10 +3,15 @@
 //! That page has zeros after the size at which it was filled. Since Linux 6.17, a write-back also zeroes it after the
 //! kernel's size (`iomap_writeback_handle_eof`), and sends those zeros if the size has risen meanwhile. So the page is
 //! dropped before the size rises, and where a program can store to it, no read fills it again in between.
+//!
+//! During a truncate no dirty page can be dropped. The kernel drops it after the reply, before that call returns, and the
+//! mount removes the zeros from that write-back.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+
+use stripefs_client::Bytes;
 
 use super::KernelInode;
 use super::state::{CacheState, LOCK_TIMEOUT};
@@ -69,6 +74,39 @@ impl KernelInode {
             let _parked_range = self.park_range(range.clone());
             self.wait_for_pages(|pages| !pages.is_growing_into(range)).await;
         }
+    }
+
+    /// Returns the indices of the pages `data` at `offset` that the kernel may zero during a running forced growth.
+    fn find_zeroed_indices(&self, offset: u64, data: &[u8]) -> Option<Range<usize>> {
+        let start = self.state.lock().find_forced_growth_offset()?.checked_sub(offset)? as usize;
+        let indices = start..start.next_multiple_of(rustix::param::page_size()).min(data.len());
+        (!indices.is_empty()).then_some(indices)
+    }
+
+    /// Precedes the reply to a page read, so that a store of zeros after a truncate's return is not taken for the kernel's.
+    /// The timeout ends the wait if the truncate is waiting for these pages. Returns whether it has waited.
+    pub(super) async fn wait_for_forced_growth(self: &Arc<Self>, offset: u64, data: &[u8]) -> bool {
+        if self
+            .find_zeroed_indices(offset, data)
+            .is_none_or(|indices| data[indices].iter().all(|byte| *byte == 0))
+        {
+            return false;
+        }
+        self.change_state(CacheState::request_inode_lock);
+        let growth_end = self.wait_until(|state| state.find_forced_growth_offset().is_none());
+        _ = tokio::time::timeout(LOCK_TIMEOUT, growth_end).await;
+        true
+    }
+
+    /// Returns the `data` of a write-back with the original bytes in place of the kernel's zeros.
+    pub(super) fn restore_zeroed_bytes(&self, offset: u64, data: Bytes) -> Bytes {
+        let Some(indices) = self.find_zeroed_indices(offset, &data) else { return data };
+        let (original, mut restored) =
+            (self.pages.lock().copies.read_page_end(offset + indices.start as u64), data.to_vec());
+        for (byte, original) in restored[indices].iter_mut().zip(original).filter(|(byte, _)| **byte == 0) {
+            *byte = original;
+        }
+        restored.into()
     }
 
     /// Precedes a reply with which the kernel would raise its size to `end` by itself, at an unknown time.

@@ -167,12 +167,19 @@ impl KernelInode {
         let lease = self.lease.get().ok_or(fuser::Errno::EBADF)?;
         self.pages.lock().persistent_state.set_has_pages(&self.context.store, true);
         self.wait_for_deferred_pages(range.clone()).await;
-        let mut last_check = None;
+        let (mut last_check, mut has_waited) = (None, false);
         let (data, loss_count) = loop {
             self.wait_for_growth(&range).await;
             let level = self.pages.lock().get_lease_level();
             let loss_count = file.get_page_loss_count();
             let data = lease.read_pages(file, level, offset, length).await.map_err(to_errno)?;
+            // The lease can end during that wait, so the data is fetched again.
+            if level == PageLeaseLevel::WritablePages && !has_waited {
+                has_waited = self.wait_for_forced_growth(offset, &data).await;
+                if has_waited {
+                    continue;
+                }
+            }
             let (is_too_large, excess_count) = self.change_state(|state| {
                 if data.len() == length {
                     return (state.may_be_inflated(), state.get_excess_count());

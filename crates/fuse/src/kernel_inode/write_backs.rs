@@ -12,6 +12,7 @@ use futures::{FutureExt, StreamExt, stream};
 use rustix::time::{ClockId, clock_gettime};
 use stripefs_client::{Attributes, Bytes, Error, File};
 use stripefs_protocol::page_lease::WHOLE_FILE;
+use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
 use tokio::sync::{Notify, Semaphore};
 
 use super::deferred_pages::{DeferredPage, DeferredPages};
@@ -47,6 +48,8 @@ pub(super) struct WriteBacks {
     is_starting_bulk_write_back: bool,
     pub(super) sweep_start: Arc<Notify>,
     permits: Option<Arc<Semaphore>>,
+    /// The latest failure of a soft mount's attempt to store unreachable pages.
+    last_timeout: Option<(Instant, Error)>,
     started_count: u64,
     running_count: usize,
 }
@@ -55,6 +58,12 @@ impl WriteBacks {
     /// Bounds the file's running write-backs. The kernel sends thousands at once for scattered pages.
     fn get_permits(&mut self) -> Arc<Semaphore> {
         self.permits.get_or_insert_with(|| Arc::new(Semaphore::new(MAX_CONCURRENT_BATCH_COUNT))).clone()
+    }
+
+    /// Returns the error of a write-back that has spent its own timeout in the queue behind one that has timed out.
+    fn find_timeout_since(&self, arrival_time: Instant) -> Option<Error> {
+        let (failure_time, error) = self.last_timeout.as_ref()?;
+        (arrival_time + UNREACHABLE_TIMEOUT <= *failure_time).then(|| error.clone())
     }
 
     /// Returns whether the page at `offset` may continue an invalidation, which sends each dirty page after the reply
@@ -78,6 +87,7 @@ impl KernelInode {
     /// Answers a write-back. The reply must not wait for other mounts, which may be waiting for these pages.
     pub(crate) async fn write_back_pages(self: &Arc<Self>, offset: u64, data: Bytes) -> Result<()> {
         let range = offset..offset.saturating_add(data.len() as u64);
+        let (data, arrival_time) = (self.restore_zeroed_bytes(offset, data), Instant::now());
         let is_single_page = data.len() <= rustix::param::page_size();
         if is_single_page {
             let is_serial = self.pages.lock().write_backs.continues_invalidation(offset);
@@ -100,7 +110,7 @@ impl KernelInode {
         let permits = self.pages.lock().write_backs.get_permits();
         let mut store = async move {
             let _permit = permits.acquire().await;
-            inode.store_pages(offset, pages).await
+            inode.store_pages(offset, pages, arrival_time).await
         }
         .boxed();
         let result = tokio::select! {
@@ -212,8 +222,10 @@ impl KernelInode {
             let inode = &self;
             let store_batch = |(offset, data): (u64, Vec<u8>)| async move {
                 let range = offset..offset + data.len() as u64;
+                let arrival_time =
+                    inode.pages.lock().write_backs.deferred_pages.get_last_arrival_time(&range);
                 // The handles report a failure.
-                _ = inode.store_pages(offset, data.into()).await;
+                _ = inode.store_pages(offset, data.into(), arrival_time).await;
                 inode.remove_deferred_pages(range);
             };
             let round = stream::iter(batches).for_each_concurrent(MAX_CONCURRENT_BATCH_COUNT, store_batch);
@@ -221,7 +233,7 @@ impl KernelInode {
         }
     }
 
-    async fn store_pages(self: &Arc<Self>, offset: u64, data: Bytes) -> Result<()> {
+    async fn store_pages(self: &Arc<Self>, offset: u64, data: Bytes, arrival_time: Instant) -> Result<()> {
         let range = offset..offset.saturating_add(data.len() as u64);
         {
             let mut pages = self.pages.lock();
@@ -229,7 +241,15 @@ impl KernelInode {
             pages.write_backs.running_count += 1;
             pages.persistent_state.include_unrecalled_range(&self.context.store, &range);
         }
-        let result = self.store_changes(offset, &data).await;
+        let timeout = self.pages.lock().write_backs.find_timeout_since(arrival_time);
+        let result = match timeout {
+            Some(error) => Err(error),
+            None => self.store_changes(offset, &data).await.inspect_err(|error| {
+                if matches!(error, Error::Unreachable { .. }) {
+                    self.pages.lock().write_backs.last_timeout = Some((Instant::now(), error.clone()));
+                }
+            }),
+        };
         let mut pages = self.pages.lock();
         pages.write_backs.running_count -= 1;
         let Err(error) = result else {

@@ -2,8 +2,11 @@
 //!
 //! Recalls go out in rounds. The changes that arrive during a round share the next one, so a holder gets one
 //! message per round however many clients write.
+//!
+//! A mount cannot write back pages during its own truncate, so it may acknowledge a round only after that truncate's
+//! publication. The rounds continue without it meanwhile, and only other clients' publications keep waiting for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -44,6 +47,19 @@ struct Change {
     ranges: Vec<Range<u64>>,
 }
 
+struct Publication<T> {
+    token: T,
+    client: ClientId,
+}
+
+/// A round that has ended without the acknowledgement of `holder`.
+struct SkippedHolder {
+    holder: HolderId,
+    round: u64,
+    /// See [`Holder::round_deadline`].
+    deadline: BootTime,
+}
+
 pub(super) struct Coordinator<T> {
     id: CoordinatorId,
     holders: BTreeMap<HolderId, Holder<T>>,
@@ -53,12 +69,16 @@ pub(super) struct Coordinator<T> {
     round: u64,
     /// The size as of the current round.
     size: SizeBound,
-    /// The size as of the last round that has ended.
+    /// The size as of the last round that all holders have acknowledged.
     published_size: SizeBound,
-    awaited_holder_count: usize,
+    /// Those with a `round_deadline`.
+    awaited_holders: BTreeSet<HolderId>,
     /// Publications that end with the current round.
-    current_publications: Vec<T>,
-    next_publications: Vec<T>,
+    current_publications: Vec<Publication<T>>,
+    next_publications: Vec<Publication<T>>,
+    skipped_holders: Vec<SkippedHolder>,
+    /// Publications that wait only for `skipped_holders`, each with its round.
+    delayed_publications: Vec<(u64, Publication<T>)>,
     next_changes: Vec<Change>,
     next_size: SizeBound,
     /// The newest report.
@@ -78,9 +98,11 @@ impl<T> Coordinator<T> {
             round: now.0,
             size: SizeBound::default(),
             published_size: SizeBound::default(),
-            awaited_holder_count: 0,
+            awaited_holders: BTreeSet::new(),
             current_publications: Vec::new(),
             next_publications: Vec::new(),
+            skipped_holders: Vec::new(),
+            delayed_publications: Vec::new(),
             next_changes: Vec::new(),
             next_size: SizeBound::default(),
             report: None,
@@ -115,7 +137,13 @@ impl<T> Coordinator<T> {
         let has_acknowledged = progress.is_some_and(|progress| progress.acknowledged_round >= holder.round);
         if has_acknowledged {
             holder.unacknowledged_ranges.clear();
-            self.awaited_holder_count -= usize::from(holder.round_deadline.take().is_some());
+            holder.round_deadline = None;
+            self.awaited_holders.remove(&poll.holder);
+        }
+        if let Some(progress) = progress {
+            self.skipped_holders.retain(|skipped| {
+                skipped.holder != poll.holder || skipped.round > progress.acknowledged_round
+            });
         }
         if let Some(report) = report {
             let get_order = |report: &SubscriptionReport| (report.size.generation, report.start_time);
@@ -141,23 +169,26 @@ impl<T> Coordinator<T> {
         let PublishChange { client, ranges, level, size, .. } = change;
         if ranges.is_empty() && size <= self.published_size {
             return self.outputs.push(Output::Published(token, self.published_size));
-        } else if ranges.is_empty() && size <= self.size {
-            return self.current_publications.push(token);
         }
-        if !ranges.is_empty() {
-            self.next_changes.push(Change { client, level, ranges });
+        let publication = Publication { token, client };
+        if ranges.is_empty() && size <= self.size {
+            self.current_publications.push(publication);
+        } else {
+            self.next_changes.extend((!ranges.is_empty()).then_some(Change { client, level, ranges }));
+            self.next_size = self.next_size.max(size);
+            self.next_publications.push(publication);
         }
-        self.next_size = self.next_size.max(size);
-        self.next_publications.push(token);
         self.advance_rounds(now);
     }
 
     pub fn handle_tick(&mut self, now: BootTime) {
         let (mut expired_holders, mut due_polls) = (Vec::new(), Vec::new());
         let mut needs_report = self.needs_report(now);
+        self.skipped_holders.retain(|skipped| now < skipped.deadline);
         for (&id, holder) in &mut self.holders {
-            let has_timed_out = holder.round_deadline.take_if(|deadline| *deadline <= now).is_some();
-            self.awaited_holder_count -= usize::from(has_timed_out);
+            if holder.round_deadline.take_if(|deadline| *deadline <= now).is_some() {
+                self.awaited_holders.remove(&id);
+            }
             expired_holders.extend((holder.expiry <= now).then_some(id));
             if let Some((_, arrival_time)) = holder.poll
                 && (now - arrival_time >= POLL_INTERVAL
@@ -177,13 +208,15 @@ impl<T> Coordinator<T> {
     fn release_holder(&mut self, id: HolderId) {
         let Some(holder) = self.holders.get_mut(&id).filter(|holder| !holder.is_released) else { return };
         holder.is_released = true;
+        self.skipped_holders.retain(|skipped| skipped.holder != id);
         let HolderDigest { version, count, checksum } = self.digest;
         self.digest = HolderDigest {
             version: version + 1,
             count: count - 1,
             checksum: checksum.wrapping_sub(id.number),
         };
-        self.awaited_holder_count -= usize::from(holder.round_deadline.take().is_some());
+        holder.round_deadline = None;
+        self.awaited_holders.remove(&id);
         self.holder_counts.entry(id.client).and_modify(|count| *count -= 1);
         if self.holder_counts.get(&id.client) == Some(&0) {
             self.holder_counts.remove(&id.client);
@@ -200,16 +233,42 @@ impl<T> Coordinator<T> {
             && self.report.is_none_or(|report| now - report.start_time >= SUBSCRIPTION_INTERVAL)
     }
 
+    /// Ends the current round if it waits only for a holder whose client is waiting for a publication.
+    fn skip_publishing_holder(&mut self) {
+        let mut publications = self.current_publications.iter().chain(&self.next_publications);
+        if let (Some(&id), 1) = (self.awaited_holders.first(), self.awaited_holders.len())
+            && publications.any(|publication| publication.client == id.client)
+            && let Some(deadline) = self.holders.get_mut(&id).and_then(|holder| holder.round_deadline.take())
+        {
+            self.skipped_holders.push(SkippedHolder { holder: id, round: self.round, deadline });
+            self.awaited_holders.clear();
+        }
+    }
+
     fn advance_rounds(&mut self, now: BootTime) {
-        while self.awaited_holder_count == 0 {
-            self.published_size = self.size;
-            let finished = self.current_publications.drain(..);
-            self.outputs.extend(finished.map(|token| Output::Published(token, self.size)));
+        loop {
+            self.skip_publishing_holder();
+            if !self.awaited_holders.is_empty() {
+                break;
+            }
+            if self.skipped_holders.is_empty() {
+                self.published_size = self.size;
+            }
+            let publications = self.current_publications.drain(..);
+            self.delayed_publications.extend(publications.map(|publication| (self.round, publication)));
             if self.next_publications.is_empty() {
                 break;
             }
             self.start_round(now);
         }
+        let finished = self.delayed_publications.extract_if(.., |(round, publication)| {
+            self.skipped_holders
+                .iter()
+                .all(|skipped| skipped.round > *round || skipped.holder.client == publication.client)
+        });
+        self.outputs.extend(
+            finished.map(|(_, publication)| Output::Published(publication.token, self.published_size)),
+        );
     }
 
     fn start_round(&mut self, now: BootTime) {
@@ -234,7 +293,7 @@ impl<T> Coordinator<T> {
                 recalled_holders.push(id);
             }
         }
-        self.awaited_holder_count = recalled_holders.len();
+        self.awaited_holders.extend(&recalled_holders);
         recalled_holders.into_iter().for_each(|id| self.answer_poll(id, now));
     }
 

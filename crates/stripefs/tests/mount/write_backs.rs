@@ -1,6 +1,8 @@
 //! When stores through mappings are written back, and their order against later changes.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
+use std::sync::Mutex;
 use std::time::{Duration, SystemTime};
 
 use rustix::fs::{FallocateFlags, fallocate};
@@ -95,4 +97,58 @@ fn remote_changes_of_an_unwritten_component_replace_older_stores() {
         remote.read_exact_at(&mut stored, OFFSET as u64).unwrap();
         assert_eq!([mapped_byte, stored[0]], [expected; 2], "has_objects={has_objects}");
     }
+}
+
+#[test]
+fn extending_truncates_keep_remote_writes_to_a_dirty_last_page() {
+    const STEP_SIZE: usize = 16;
+    let directory = SharedDirectory::create();
+    let [file, remote] = directory.open_on_both_mounts("file");
+    file.write_all_at(&[1; STEP_SIZE], 0).unwrap();
+    let (mapping, offsets) = (Mapping::new(&file, PAGE_SIZE), Mutex::new(BTreeSet::new()));
+    let store_counter = || {
+        mapping.store_byte(0, mapping.load_byte(0).wrapping_add(1));
+        std::thread::sleep(Duration::from_micros(200));
+    };
+    let write_last_byte = || {
+        let offset = remote.metadata().unwrap().len() - 1;
+        if offsets.lock().unwrap().insert(offset as usize) {
+            remote.write_all_at(&[2], offset).unwrap();
+        }
+    };
+    let extend_file =
+        || (STEP_SIZE..PAGE_SIZE).step_by(STEP_SIZE).for_each(|size| file.set_len(size as u64).unwrap());
+    run_beside(store_counter, || run_beside(write_last_byte, extend_file));
+    mapping.sync_pages();
+    let content = read_content(&remote);
+    assert_eq!(offsets.into_inner().unwrap().into_iter().find(|offset| content[*offset] != 2), None);
+}
+
+#[test]
+fn store_of_zero_after_an_extending_truncate_replaces_a_remote_write() {
+    let directory = SharedDirectory::create();
+    let [file, remote] = directory.open_on_both_mounts("file");
+    remote.write_all_at(&[1], 0).unwrap();
+    let mapping = Mapping::new(&file, PAGE_SIZE);
+    file.set_len(3).unwrap();
+    remote.write_all_at(&[2, 2], 1).unwrap();
+    mapping.store_byte(1, 0);
+    mapping.sync_pages();
+    assert_eq!(read_content(&remote), [1, 0, 2]);
+}
+
+/// With a timeout for each group of running write-backs, these would take over 160 s.
+#[test]
+fn queued_write_backs_of_a_soft_mount_share_a_timeout() {
+    const LENGTH: usize = 16 * MIB;
+    run_with_cluster("soft", |cluster| {
+        let [file, _] = create_file(cluster, LENGTH);
+        let mapping = Mapping::new(&file, LENGTH);
+        (0..LENGTH).step_by(2 * PAGE_SIZE).for_each(|offset| mapping.store_byte(offset, 2));
+        let _pause = pause_storage_servers(cluster);
+        let sync = std::thread::spawn(move || file.sync_all());
+        wait_until("the sync has failed", || sync.is_finished());
+        // The kernel reports `EIO` for any failed write-back that was not deferred.
+        assert!(matches!(get_errno(sync.join().unwrap()), libc::EIO | libc::EAGAIN));
+    });
 }

@@ -68,6 +68,17 @@ impl CacheState {
         }
     }
 
+    /// Returns the kernel's old size, if a forced reply raises it and its call may not have returned.
+    pub(crate) fn find_forced_growth_offset(&self) -> Option<u64> {
+        let ReplyKind::Forced { size, .. } = self.unapplied_reply?.kind else { return None };
+        self.get_min_size().filter(|old_size| *old_size < size)
+    }
+
+    /// Makes the mount take the inode lock, which proves that the calls with a reply have returned.
+    pub(crate) fn request_inode_lock(&mut self) {
+        self.needs_lock = true;
+    }
+
     /// Returns since when the kernel has refused a lower size, if a size change that has its reply may be the cause.
     pub(crate) fn find_blocking_size_change(&self) -> Option<Instant> {
         self.answered_size_change?.refusal_time
