@@ -8,6 +8,6 @@
 
 **Fix.** The call returns a short count after 1 s.
 
-**Test.** The reproducer only: a test would have to copy gigabytes.
+**Test.** `write_backs::long_copy_file_range_returns_a_short_count`.
 
 **Cost.** A program must repeat the call, as `copy_file_range(2)` requires.

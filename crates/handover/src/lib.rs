@@ -44,6 +44,7 @@ pub enum RecordKind {
     UnfinishedRequest = 16,
     DeferredPage = 20,
     PageState = 21,
+    DeferredFailure = 22,
 }
 
 /// A value that a [`Record`] can hold. Its encoding has at most [`MAX_RECORD_SIZE`] bytes.

@@ -49,6 +49,7 @@ impl KernelInode {
         extent: ChangeExtent,
         change: impl Future<Output = Result<T, E>> + Unpin,
     ) -> Result<T, E> {
+        self.record_copy_end();
         let range = match extent {
             ChangeExtent::Range(ref range) => range.clone(),
             ChangeExtent::Append => self.state.lock().get_min_size().unwrap_or(0)..u64::MAX,

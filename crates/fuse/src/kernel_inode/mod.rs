@@ -8,6 +8,8 @@
 //! the interface of the requests. `users` has the one exception, the inflated size of a file that concurrent writers extend.
 
 mod connection;
+mod copied_ranges;
+mod deferred_failures;
 mod deferred_pages;
 mod eviction;
 mod growth;
@@ -49,7 +51,9 @@ pub(crate) use self::table::InodeTable;
 use self::updates::RecallHandler;
 pub(crate) use self::users::{HandleUse, Writer};
 #[cfg(test)]
-pub(crate) use self::{deferred_pages::DeferredPage, page_copies::PageCopy};
+pub(crate) use self::{
+    deferred_failures::DeferredFailure, deferred_pages::DeferredPage, page_copies::PageCopy,
+};
 use crate::convert::to_errno;
 
 type Result<T> = std::result::Result<T, Errno>;

@@ -9,6 +9,7 @@ use stripefs_client::{File, FileId};
 use stripefs_handover::{Persistent, Record, RecordKind, Store, StoreError};
 
 use super::KernelInode;
+use super::deferred_failures::restore_deferred_failures;
 use super::deferred_pages::DeferredPage;
 use super::page_copies::{PageCopy, PageCopyKey};
 
@@ -90,7 +91,7 @@ pub(crate) fn restore_pages(
             inode.pages.lock().write_backs.deferred_pages.insert_page(offset, record, true);
         }
     }
-    Ok(())
+    restore_deferred_failures(store)
 }
 
 impl KernelInode {

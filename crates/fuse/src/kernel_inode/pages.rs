@@ -22,6 +22,8 @@ pub(super) struct Pages {
     /// The open handles through which a program can store to a page.
     mappable_handles: Vec<Weak<OpenFile>>,
     pub(super) is_evicting: bool,
+    /// A `copy_file_range` to a partial page has its reply, and may not have returned.
+    pub(super) has_unfinished_copy: bool,
     /// The reads and write-backs that await their reply, and so block an invalidation of their pages.
     pub(super) locked_ranges: Vec<Range<u64>>,
     /// The reads that wait for the size. They fetch their data afterwards, so an invalidation omits their pages.
@@ -40,6 +42,7 @@ impl Pages {
             persistent_state: PersistentPageState::new(file),
             mappable_handles: Vec::new(),
             is_evicting: false,
+            has_unfinished_copy: false,
             locked_ranges: Vec::new(),
             parked_ranges: Vec::new(),
             swept_ranges: Vec::new(),

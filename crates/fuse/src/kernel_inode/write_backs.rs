@@ -172,14 +172,13 @@ impl KernelInode {
             self.pages.lock().write_backs.deferred_pages.insert_page(offset, record, false);
         }
         let inode = self.clone();
-        tokio::spawn(async move {
-            // The handles report a failure.
-            _ = store.await;
-            inode.remove_deferred_pages(range);
-        });
+        tokio::spawn(async move { inode.remove_deferred_pages(range, store.await) });
     }
 
-    fn remove_deferred_pages(&self, range: Range<u64>) {
+    fn remove_deferred_pages(&self, range: Range<u64>, result: Result<()>) {
+        if let Err(errno) = result {
+            self.record_deferred_failure(errno);
+        }
         self.pages.lock().write_backs.deferred_pages.remove_pages(range);
         self.state_change.notify_waiters();
     }
@@ -224,9 +223,8 @@ impl KernelInode {
                 let range = offset..offset + data.len() as u64;
                 let arrival_time =
                     inode.pages.lock().write_backs.deferred_pages.get_last_arrival_time(&range);
-                // The handles report a failure.
-                _ = inode.store_pages(offset, data.into(), arrival_time).await;
-                inode.remove_deferred_pages(range);
+                inode
+                    .remove_deferred_pages(range, inode.store_pages(offset, data.into(), arrival_time).await);
             };
             let round = stream::iter(batches).for_each_concurrent(MAX_CONCURRENT_BATCH_COUNT, store_batch);
             client.open_journal(call_id, false).record_call(round).boxed().await;
@@ -337,7 +335,7 @@ impl KernelInode {
             write_backs.last_single_page = None;
             write_backs.started_count - write_backs.running_count as u64
         };
-        file.sync_data().await.map_err(to_errno)?;
+        file.sync_data().await.map_err(to_errno).inspect_err(|_| _ = self.take_deferred_failure())?;
         let mut pages = self.pages.lock();
         if pages.write_backs.started_count == finished_count {
             pages.persistent_state.clear_unrecalled_range(&self.context.store);

@@ -119,7 +119,8 @@ impl FileSystem {
     pub(crate) async fn sync(&self, handle: FileHandle) -> Result<()> {
         let open_file = self.files.get(handle)?;
         let _request = open_file.inode.begin_locked_request(LockHolder::Other);
-        open_file.inode.sync_write_backs(&open_file.file).await
+        open_file.inode.sync_write_backs(&open_file.file).await?;
+        open_file.inode.take_deferred_failure()
     }
 
     pub(crate) async fn allocate(
@@ -174,20 +175,15 @@ impl FileSystem {
         length: u64,
     ) -> Result<u64> {
         let (source, destination) = (self.files.get(source)?, self.files.get(destination)?);
-        // After the reply, the kernel discards each page that the copy touches, with the stores to its other bytes.
-        let check_length = |length: u64| {
-            let is_aligned = (destination_offset | length).is_multiple_of(rustix::param::page_size() as u64);
-            let appends = find_distance_from_end(destination_offset).is_some();
-            let is_safe = is_aligned || appends || !destination.inode.may_get_stores();
-            if is_safe { Ok(length) } else { Err(Errno::EOPNOTSUPP) }
-        };
-        check_length(length)?;
         source.inode.wait_for_deferred_pages(source_offset..source_offset.saturating_add(length)).await;
-        // The copy can be short, and a program can map the file meanwhile.
-        check_length(
-            self.copy_chunks(caller, (&source, source_offset), (&destination, destination_offset), length)
-                .await?,
-        )
+        let length = self
+            .copy_chunks(caller, (&source, source_offset), (&destination, destination_offset), length)
+            .await?;
+        // The kernel has no page at an inflated size.
+        if find_distance_from_end(destination_offset).is_none() {
+            destination.inode.prepare_copy_reply(destination_offset..destination_offset + length)?;
+        }
+        Ok(length)
     }
 
     async fn copy_chunks(
@@ -222,6 +218,7 @@ impl FileSystem {
                         let append = Box::pin(destination.file.append_data(data).map_err(to_errno));
                         offset = destination.inode.run_change(ChangeExtent::Append, append).await?;
                     } else {
+                        destination.inode.check_copy(offset..offset + length)?;
                         let write = Box::pin(destination.file.write_at(offset, data).map_err(to_errno));
                         destination
                             .inode
@@ -232,7 +229,11 @@ impl FileSystem {
                 }
                 Ok(length)
             };
-            match copy_chunk.await.inspect_err(|_| request.record_unknown_size()) {
+            let result = copy_chunk.await;
+            if result.is_err_and(|errno| errno != Errno::EOPNOTSUPP) {
+                request.record_unknown_size();
+            }
+            match result {
                 Ok(length) if length == chunk_length => copied_length += length,
                 Ok(length) => return Ok(copied_length + length),
                 Err(errno) if copied_length == 0 => return Err(errno),

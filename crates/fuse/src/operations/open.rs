@@ -100,6 +100,7 @@ impl FileSystem {
         let pending_open = PendingOpen(self, handle);
         inode.wait_until_current().await?;
         self.discard_cached_acls(caller, file_id).await;
+        inode.wait_for_copy_end().await;
         std::mem::forget(pending_open);
         Ok(NewHandle { handle, keeps_pages: inode.has_leased_pages() })
     }
@@ -139,6 +140,9 @@ impl FileSystem {
         }
         inode.record_creation(caller.thread_id, attributes);
         let handle = self.insert_file(caller, file, flags)?;
+        let pending_open = PendingOpen(self, handle);
+        inode.wait_for_copy_end().await;
+        std::mem::forget(pending_open);
         Ok((reply, NewHandle { handle, keeps_pages: inode.has_leased_pages() }))
     }
 

@@ -65,7 +65,7 @@ impl FileSystem {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::kernel_inode::{DeferredPage, PageCopy, PageState};
+    use crate::kernel_inode::{DeferredFailure, DeferredPage, PageCopy, PageState};
 
     #[test]
     fn records_keep_their_encoding() {
@@ -74,6 +74,7 @@ mod tests {
             .add_root::<DirectoryRecord>("OpenDirectory")
             .add_root::<PageCopy>("PageCopy")
             .add_root::<DeferredPage>("DeferredPage")
+            .add_root::<DeferredFailure>("DeferredFailure")
             .add_root::<PageState>("PageState")
             .add_root::<crate::lock_waits::LockWait>("LockWait")
             .add_root::<AppendRecord>("AppendOffsets")

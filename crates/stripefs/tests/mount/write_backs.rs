@@ -6,11 +6,12 @@ use std::sync::Mutex;
 use std::time::{Duration, SystemTime};
 
 use rustix::fs::{FallocateFlags, fallocate};
+use stripefs_local::{ClusterOptions, ServerOptions};
 
 use crate::mappings::*;
 use crate::support::*;
 use crate::system_calls::*;
-use crate::workers::{MOUNT, run_with_cluster};
+use crate::workers::{KILL, MOUNT, inject_fault, run_with_cluster};
 
 #[test]
 fn munmap_returns_after_its_pages_are_stored() {
@@ -150,5 +151,59 @@ fn queued_write_backs_of_a_soft_mount_share_a_timeout() {
         wait_until("the sync has failed", || sync.is_finished());
         // The kernel reports `EIO` for any failed write-back that was not deferred.
         assert!(matches!(get_errno(sync.join().unwrap()), libc::EIO | libc::EAGAIN));
+    });
+}
+
+#[test]
+fn copy_file_range_keeps_the_first_store_to_other_bytes_of_its_pages() {
+    let directory = SharedDirectory::create();
+    let [source, _] = directory.open_on_both_mounts("source");
+    source.write_all_at(&[9; 100], 0).unwrap();
+    for index in 0..60 {
+        let path = directory.get_path(0, &index.to_string());
+        let destination = open_with_flags(&path, libc::O_CREAT | [libc::O_RDWR, libc::O_WRONLY][index % 2]);
+        destination.write_all_at(&[0; PAGE_SIZE], 0).unwrap();
+        let copy_bytes = || {
+            let result =
+                rustix::fs::copy_file_range(&source, Some(&mut 0), &destination, Some(&mut 500), 100);
+            assert_eq!(result, Ok(100));
+        };
+        run_beside(copy_bytes, || Mapping::new(&open_file(&path), PAGE_SIZE).store_byte(0, 1));
+        assert_eq!(std::fs::read(&path).unwrap()[0], 1, "file {index} has lost its store");
+    }
+}
+
+/// The call holds the inode lock, and the kernel accepts no attributes meanwhile.
+#[test]
+fn long_copy_file_range_returns_a_short_count() {
+    const LENGTH: usize = 100 * MIB;
+    let server = ServerOptions { bandwidth_limit: Some("16".parse().unwrap()), ..ServerOptions::default() };
+    let cluster = TestCluster::create(&ClusterOptions { server, ..ClusterOptions::default() });
+    cluster.start().unwrap();
+    let [source, destination] = ["source", "destination"].map(|name| cluster.open_file(0, name));
+    source.set_len(LENGTH as u64).unwrap();
+    let length = rustix::fs::copy_file_range(&source, None, &destination, None, LENGTH).unwrap();
+    assert!((1..LENGTH).contains(&length), "length={length}");
+}
+
+#[test]
+fn failure_of_a_deferred_page_is_reported_after_its_handle_is_released() {
+    run_with_cluster("soft", |cluster| {
+        let [file, remote] = create_file(cluster, PAGE_SIZE);
+        // The lease moves to the storage servers.
+        remote.write_all_at(&[1], 0).unwrap();
+        let mapping = Mapping::new(&file, PAGE_SIZE);
+        drop(file);
+        mapping.store_byte(0, 2);
+        let (reader, pause) =
+            (open_with_flags(&cluster.get_path(0, "file"), libc::O_RDONLY), pause_storage_servers(cluster));
+        wait_until("the page is dropped", || mapping.count_cached_pages() == 0);
+        // A `close` waits until the deferred page has failed.
+        drop((mapping, reader, pause));
+        inject_fault(cluster, KILL);
+        wait_until("the file is readable", || std::fs::read(cluster.get_path(0, "file")).is_ok());
+        let file = open_with_flags(&cluster.get_path(0, "file"), libc::O_WRONLY);
+        assert_eq!(get_errno(file.sync_all()), libc::EIO);
+        file.sync_all().unwrap();
     });
 }
