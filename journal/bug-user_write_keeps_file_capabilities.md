@@ -6,8 +6,8 @@
 
 **Cause.** The mount looked for capabilities only if the mode had an execute bit, and once for each handle.
 
-**Fix.** It looks for every file, when an unprivileged user opens it for writing, and [in each new generation](bug-K32_later_privileges.md).
+**Fix.** [Each layout for writing](bug-K32_later_privileges.md) tells whether the file has any.
 
 **Test.** `permissions::write_clears_privileges_of_a_file_without_execute_bits_and_those_granted_after_its_open`.
 
-**Cost.** One round trip to the metadata service for a mount's first such `open` of a file.
+**Cost.** The leader reads the inode for each such layout.

@@ -6,8 +6,8 @@
 
 **Cause.** The [query of privileges](bug-K32_later_privileges.md) timed out before and after every write.
 
-**Fix.** After one timeout, the file's writes skip the query until the service answers again.
+**Fix.** A write queries them only if its layout shows that the file has any.
 
 **Test.** `permissions::user_keeps_writing_in_a_new_generation_without_the_metadata_service`.
 
-**Cost.** A privilege that was granted just before an outage is cleared only by the first write after it.
+**Cost.** None.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use stripefs_layout::{FileId, SessionId, Striping};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{
-    Attributes, Create, FileError, FileKind, GetAttributes, NewFile, Open, User,
+    Attributes, Create, FileError, FileKind, GetPrivileges, NewFile, Open, Privileges, User,
 };
 use stripefs_rpc::{Credential, MetadataClient, TlsTransport, Transport};
 use stripefs_runtime::Runtime;
@@ -37,17 +37,10 @@ impl Drop for UnansweredCreate<'_> {
 }
 
 impl Client {
-    /// Returns the mode of `file`, and whether it has file capabilities. It asks no storage server, and takes no lease.
+    /// It asks no storage server, and takes no lease.
     #[doc(hidden)]
-    pub async fn get_privileges(&self, user: &User, file: FileId) -> Result<(u16, bool)> {
-        let (attributes, capabilities) = futures::join!(
-            self.context.call_metadata(GetAttributes { file }),
-            self.get_extended_attribute(user, file, b"security.capability")
-        );
-        match capabilities {
-            Err(Error::File(FileError::NoAttribute)) => Ok((attributes?.mode, false)),
-            result => result.and(Ok((attributes?.mode, true))),
-        }
+    pub async fn get_privileges(&self, user: &User, file: FileId) -> Result<Privileges> {
+        self.context.call_metadata(GetPrivileges { user: user.clone(), file }).await
     }
 
     /// Loads the credential. Connections and the session are opened on demand, on the current tokio runtime.

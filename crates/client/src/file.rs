@@ -225,6 +225,12 @@ impl File {
         }
     }
 
+    /// Returns whether the last layout for writing showed a set-ID bit or a file capability.
+    #[doc(hidden)]
+    pub fn may_have_privileges(&self) -> bool {
+        self.get_handle().is_ok_and(|handle| handle.file.may_have_privileges())
+    }
+
     /// Returns whether the last layout showed so many writers that a page lease would slow them down.
     #[doc(hidden)]
     pub fn has_many_writers(&self) -> bool {

@@ -292,9 +292,10 @@ impl Filesystem for Dispatcher {
             match file_system.write(caller, write).await {
                 Err(Errno::EAGAIN) if owner.is_some() => Err(file_system.choose_timeout_errno(caller, to_file_id(node)).await),
                 Err(errno) => Err(errno),
+                Ok(()) if owner.is_none() => Ok(length),
                 Ok(()) => {
-                    let is_unprivileged = flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
-                    file_system.clear_new_privileges(caller, handle, is_unprivileged).await.map(|()| length)
+                    let lacks_capability = flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+                    file_system.clear_new_privileges(caller, handle, lacks_capability).await.map(|()| length)
                 }
             }
         });
@@ -430,7 +431,7 @@ impl Filesystem for Dispatcher {
     ) {
         run!(self, request, reply, RequestClass::Write, |file_system, caller| {
             file_system.allocate(caller, handle, offset..offset.saturating_add(length), mode).await?;
-            file_system.clear_new_privileges(caller, handle, caller.uid != 0).await
+            file_system.clear_new_privileges(caller, handle, false).await
         });
     }
 
@@ -458,7 +459,7 @@ impl Filesystem for Dispatcher {
         run!(self, request, reply, RequestClass::Write, |file_system, caller| {
             let length =
                 file_system.copy_range(caller, (source, source_offset), (destination, destination_offset), length).await?;
-            file_system.clear_new_privileges(caller, destination, caller.uid != 0).await.map(|()| length)
+            file_system.clear_new_privileges(caller, destination, false).await.map(|()| length)
         });
     }
 }

@@ -193,6 +193,10 @@ impl OpenFile {
         self.view.read().get_generation()
     }
 
+    pub(crate) fn may_have_privileges(&self) -> bool {
+        self.view.read().has_privileges
+    }
+
     pub(crate) fn has_many_writers(&self) -> bool {
         self.view.read().has_many_writers
     }

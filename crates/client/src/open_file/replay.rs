@@ -43,6 +43,7 @@ impl OpenFile {
             has_page_lease: false,
             has_pending_page_recalls: false,
             has_many_writers: false,
+            has_privileges: false,
             read_source: None,
             quota_revision: Default::default(),
         };

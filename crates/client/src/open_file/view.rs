@@ -45,6 +45,7 @@ pub(super) struct LayoutView {
     pub(super) skips_groups: AtomicBool,
     pub(super) is_sealed: bool,
     pub(super) has_many_writers: bool,
+    pub(super) has_privileges: bool,
     pub(super) is_released: bool,
     pub(super) size: u64,
     pub(super) modification_time: Timestamp,
@@ -74,6 +75,7 @@ impl LayoutView {
         let first_current = grant.layout.list_objects().min().unwrap_or(ObjectId(u64::MAX));
         let (objects, frozen_objects) = objects.partition(|object| object.route.object >= first_current);
         let peer = previous.filter(|previous| previous.get_generation() == grant.capability.generation);
+        let privilege_source = if grant.capability.mode == AccessMode::ReadWrite { peer } else { previous };
         Self {
             capability: peer
                 .map(|peer| peer.capability)
@@ -88,6 +90,7 @@ impl LayoutView {
             skips_groups: AtomicBool::new(false),
             is_sealed: grant.is_sealed,
             has_many_writers: grant.has_many_writers,
+            has_privileges: grant.has_privileges || privilege_source.is_some_and(|view| view.has_privileges),
             is_released: grant.is_released,
             size: grant.size,
             modification_time: grant.modification_time,
@@ -192,6 +195,7 @@ mod tests {
             has_page_lease: false,
             has_pending_page_recalls: false,
             has_many_writers: false,
+            has_privileges: false,
             read_source: None,
             quota_revision: Default::default(),
         };

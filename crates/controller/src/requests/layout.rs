@@ -166,6 +166,7 @@ impl Controller {
             has_page_lease: false,
             has_pending_page_recalls: false,
             has_many_writers: false,
+            has_privileges: false,
             read_source: request.session.and_then(|session| choose_read_source(&cluster, record, session)),
             quota_revision: Default::default(),
         }

@@ -37,6 +37,8 @@ use fuser::Errno;
 use parking_lot::Mutex;
 use stripefs_client::{Attributes, Client, File, FileId, PageLease};
 use stripefs_handover::{Record, Store};
+use stripefs_layout::Generation;
+use stripefs_protocol::metadata::Privileges;
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::connection::{Connection, LOCK_ATTRIBUTE, is_own_thread};
@@ -88,12 +90,8 @@ pub(crate) struct KernelInode {
     attributes: Mutex<Option<Attributes>>,
     /// The thread that has created the file, until its next attribute request.
     creator: Mutex<Option<u32>>,
-    /// The latest generation in which the file had no set-ID bit and no capability.
-    pub(crate) unprivileged_generation: Mutex<Option<stripefs_layout::Generation>>,
-    /// Lets concurrent writes share the query of those.
-    pub(crate) privilege_query: tokio::sync::Mutex<()>,
-    /// That query has timed out, and the metadata service has not answered since.
-    pub(crate) is_privilege_query_stalled: AtomicBool,
+    /// What a write by root does to the set-ID bits and capabilities, in the latest generation that had any.
+    pub(crate) privileges: Mutex<Option<(Generation, Privileges)>>,
     pub(crate) has_had_locks: AtomicBool,
     /// The number of lock releases that are still running although their `close` has returned.
     pub(crate) pending_release_count: watch::Sender<usize>,
@@ -113,9 +111,7 @@ impl KernelInode {
             failures: Mutex::new((0, Errno::EIO)),
             attributes: Mutex::default(),
             creator: Mutex::default(),
-            unprivileged_generation: Mutex::default(),
-            privilege_query: Default::default(),
-            is_privilege_query_stalled: AtomicBool::new(false),
+            privileges: Mutex::default(),
             has_had_locks: AtomicBool::new(false),
             pending_release_count: watch::Sender::new(0),
         }
@@ -207,10 +203,6 @@ impl KernelInode {
         if let Some(lease) = self.lease.get() {
             lease.release();
         }
-    }
-
-    pub(crate) fn get_mode(&self) -> Option<u16> {
-        self.state.lock().get_permissions().map(|permissions| permissions.mode)
     }
 
     /// Records attributes that the mount has changed without a reply that carries them.

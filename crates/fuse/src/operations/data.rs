@@ -77,9 +77,8 @@ impl FileSystem {
         }
         let length = data.len() as u64;
         let write = inode.begin_write(caller.to_writer(handle), offset..offset.saturating_add(length));
-        if flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
-            self.clear_privileges(caller, &open_file).await?;
-        }
+        self.clear_privileges(caller, &open_file, flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID))
+            .await?;
         let transfer = open_file.describe_transfer(Direction::Write, offset, length);
         let mut placement = find_placement(caller, transfer, &write, appends).await?;
         match Journal::is_repeated_append(file.get_id()) {
@@ -132,9 +131,7 @@ impl FileSystem {
     ) -> Result<()> {
         let open_file = self.files.get(handle)?;
         let request = open_file.inode.begin_locked_request(LockHolder::Allocation);
-        if caller.uid != 0 {
-            self.clear_privileges(caller, &open_file).await?;
-        }
+        self.clear_privileges(caller, &open_file, false).await?;
         let extends = !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
         let change_range = async {
             if !mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
@@ -194,9 +191,7 @@ impl FileSystem {
         length: u64,
     ) -> Result<u64> {
         let request = destination.inode.begin_locked_request(LockHolder::Allocation);
-        if caller.uid != 0 {
-            self.clear_privileges(caller, destination).await?;
-        }
+        self.clear_privileges(caller, destination, false).await?;
         // An append can leave the descriptor's position at an inflated size.
         let appends = find_distance_from_end(destination_offset).is_some();
         if appends {

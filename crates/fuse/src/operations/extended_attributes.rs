@@ -118,12 +118,6 @@ impl FileSystem {
                 self.client.start_restore(file, control::decode_bandwidth_limit(&value)?).await
             }
             _ if is_unsupported(name) => return Err(Errno::EOPNOTSUPP),
-            (_, change)
-                if name == CAPABILITIES_ATTRIBUTE && !matches!(change, ExtendedAttributeChange::Remove) =>
-            {
-                self.client.set_extended_attribute(user, file, name, change).await.map_err(to_errno)?;
-                self.announce_privileges(user, file).await
-            }
             (_, change) => self.client.set_extended_attribute(user, file, name, change).await,
         };
         result.map_err(to_errno)

@@ -4,7 +4,6 @@ use fuser::{Errno, FileAttr, FileHandle, RenameFlags};
 use stripefs_client::{AttributeChanges, Attributes, FileId, RenameMode, TimeChange, User};
 use stripefs_layout::MAX_FILE_SIZE;
 
-use super::privileges::has_set_id;
 use super::{FileSystem, Result};
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::kernel_inode::{ChangeExtent, LockHolder, LockedRequest, SECRET_DIRECTORY};
@@ -65,7 +64,6 @@ impl FileSystem {
             (changes.size, changes.modification_time) = (None, Some(TimeChange::Now));
         }
         let (user, changes_size) = (caller.get_user(), changes.size.is_some());
-        let grants_privileges = changes.mode.is_some_and(has_set_id);
         if changes.modification_time.is_some() {
             // A later write-back would replace the time. During a truncate the kernel sends none.
             if holder != LockHolder::Truncate {
@@ -80,13 +78,10 @@ impl FileSystem {
                 None => self.client.set_attributes(&user, file, changes, false).await,
             }
         });
-        let mut result = match extent {
+        let result = match extent {
             Some(extent) => inode.run_change(extent, change).await,
             None => change.await,
         };
-        if result.is_ok() && grants_privileges {
-            result = Box::pin(self.announce_privileges(&user, file)).await.and(result);
-        }
         if result.is_err() && changes_size {
             request.record_unknown_size();
         }

@@ -92,9 +92,9 @@ impl FileSystem {
         // With a handle, a request can wait for an own call while its caller holds a directory's lock.
         secret_directory.wait_for_opening().await;
         let inode = self.acquire_inode(file.get_id());
-        if is_writable(flags) && caller.uid != 0 {
+        if is_writable(flags) {
             // This spares the first write a request to the metadata service.
-            self.query_privileges(caller, &file, &inode).await?;
+            self.query_privileges(&file, &inode).await?;
         }
         let handle = self.insert_file(caller, file, flags)?;
         let pending_open = PendingOpen(self, handle);
@@ -119,14 +119,14 @@ impl FileSystem {
         let _reference = self.context.connection.secret_directory.add_reference(caller.get_thread());
         let user = &caller.get_user();
         let access = if is_writable(flags) { AccessMode::ReadWrite } else { AccessMode::Read };
-        let ((file, attributes), is_new) = loop {
+        let (file, attributes) = loop {
             match self.client.create_file(user, parent, name, mode, None, access).await {
                 // Another mount created the name after the kernel's lookup.
                 Err(Error::File(FileError::AlreadyExists)) if flags.0 & libc::O_EXCL == 0 => {}
-                result => break (result.map_err(to_errno)?, true),
+                result => break result.map_err(to_errno)?,
             }
             match self.open_existing_entry(user, parent, name, flags, clears_privileges).await {
-                Ok(Some(opened)) => break (opened, false),
+                Ok(Some(opened)) => break opened,
                 // The kernel repeats the lookup, and handles a link, a directory or a special file itself.
                 Ok(None) => return Err(Errno::ESTALE),
                 Err(Error::File(FileError::NotFound | FileError::StaleHandle)) => {}
@@ -135,9 +135,6 @@ impl FileSystem {
         };
         self.inodes.lock().record_attributes(&attributes);
         let (inode, reply) = (self.acquire_inode(attributes.file), to_fuse_attributes(&attributes));
-        if is_new && !caller.is_resent {
-            inode.unprivileged_generation.lock().get_or_insert(file.get_generation());
-        }
         inode.record_creation(caller.thread_id, attributes);
         let handle = self.insert_file(caller, file, flags)?;
         let pending_open = PendingOpen(self, handle);

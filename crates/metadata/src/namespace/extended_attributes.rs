@@ -16,7 +16,7 @@ use crate::state::tables::EXTENDED_ATTRIBUTES;
 /// This many names of the greatest length fill the 64 KiB that `listxattr` can return.
 const MAX_COUNT_PER_FILE: u32 = 256;
 const MAX_BYTES_PER_FILE: u32 = 128 << 10;
-const FILE_CAPABILITIES: Bytes = Bytes::from_static(b"security.capability");
+pub(super) const FILE_CAPABILITIES: Bytes = Bytes::from_static(b"security.capability");
 
 pub(crate) fn is_acl_attribute(name: &Name) -> bool {
     name.0 == ACCESS_ACL_ATTRIBUTE || name.0 == DEFAULT_ACL_ATTRIBUTE

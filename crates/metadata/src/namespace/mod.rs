@@ -13,6 +13,7 @@ pub(crate) mod inode;
 mod lease_queries;
 pub(crate) mod lost_files;
 mod permissions;
+mod privileges;
 mod queries;
 mod rename;
 mod unlink;
@@ -28,6 +29,7 @@ pub(crate) use find::find_files;
 pub(crate) use inode::{Inode, find_inode, get_inode};
 pub(crate) use lease_queries::{LeaseCandidate, list_lease_candidates, read_candidate};
 pub(crate) use permissions::WRITE;
+pub(crate) use privileges::{get_privileges, has_privileges};
 pub(crate) use queries::{
     check_access, check_open, describe_file, get_directory_striping, get_path, get_path_suffix,
     get_regular_file, look_up_name, read_directory, read_link,

@@ -48,6 +48,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | Namespace::Unlink(Unlink { user, .. })
             | Namespace::Rename(Rename { user, .. })
             | Namespace::FindFiles(FindFiles { user, .. })
+            | Namespace::GetPrivileges(GetPrivileges { user, .. })
             | Namespace::GetQuotas(GetQuotas { user, .. })
             | Namespace::ReadDirectory(ReadDirectory { user, .. })
             | Namespace::GetExtendedAttribute(GetExtendedAttribute { user, .. })

@@ -144,6 +144,7 @@ impl Leader {
                 let answer = |replaced: ReplacedFile| Some(replaced.attributes);
                 encode_response::<GetAttributes>(self.fall_back_to_replaced_file(file, result, answer)?)
             }
+            Request::GetPrivileges(request) => self.answer_query(request, namespace::get_privileges).await?,
             Request::CheckAccess(request) => self.answer_query(request, namespace::check_access).await?,
             Request::ReadLink(ReadLink { file }) => {
                 let result = self.read_state(move |view| namespace::read_link(view, file)).await;
@@ -191,9 +192,11 @@ impl Leader {
                 self.controller.notify_permissions_changed(file);
                 encode_response::<SetExtendedAttribute>(response?)
             }
-            Request::SetExtendedAttribute(request) => encode_response::<SetExtendedAttribute>(
-                self.commit_change(Change::SetExtendedAttribute(request)).await?,
-            ),
+            Request::SetExtendedAttribute(request) => {
+                let file = request.file;
+                self.commit_change::<()>(Change::SetExtendedAttribute(request)).await?;
+                encode_response::<SetExtendedAttribute>(Box::pin(self.announce_privileges(file)).await?)
+            }
         })
     }
 
@@ -367,6 +370,9 @@ impl Leader {
         }
         if old_inode.is_some_and(|old| (old.uid, old.gid) != (committed.uid, committed.gid)) {
             self.controller.notify_owner_changed(file);
+        }
+        if changes_permissions {
+            Box::pin(self.announce_privileges(file)).await?;
         }
         if !changes_objects || committed.kind != FileKind::Regular {
             return Ok(committed);

@@ -65,6 +65,9 @@ impl Leader {
         if mode == AccessMode::ReadWrite {
             self.begin_page_recalls(session, &mut grant);
             self.prepare_writer(session, &grant).await;
+            // This follows the layout, so it has every privilege from before the generation.
+            grant.has_privileges =
+                self.read_applied_rows(move |view| namespace::has_privileges(view, file)).await?;
             grant.quota_revision = self.quotas.get_revision();
         }
         if reason != GrantReason::Refresh {
@@ -72,6 +75,15 @@ impl Leader {
             grant.permit = Some(self.capability_key.sign_permit(file, mode));
         }
         Ok(grant)
+    }
+
+    /// Makes the writers of a file that has privileges fetch a grant, which shows those.
+    pub async fn announce_privileges(&self, file: FileId) -> Result<()> {
+        if self.read_applied_rows(move |view| namespace::has_privileges(view, file)).await? {
+            self.barrier_pauses.wait_for_pause(&self.runtime, file).await;
+            self.fence_writers(file).await?;
+        }
+        Ok(())
     }
 
     pub async fn open_file(&self, request: Open) -> Result<Opened> {

@@ -84,7 +84,7 @@ impl Leader {
     }
 
     /// Returns once the objects of `file` refuse every capability to write that was granted before the call.
-    async fn fence_writers(&self, file: FileId) -> Result<(), MetadataError> {
+    pub(super) async fn fence_writers(&self, file: FileId) -> Result<(), MetadataError> {
         let summary = self.read_applied_rows(move |view| Ok(get_file_summary(view, file)?)).await?;
         if summary.is_none_or(|summary| summary.is_exact) {
             return Ok(());

@@ -125,6 +125,8 @@ pub struct LayoutGrant {
     pub has_pending_page_recalls: bool,
     /// So many sessions have the file open for writing that this one should avoid a lease on its size.
     pub has_many_writers: bool,
+    /// The grant is for writing, and the file has a set-ID bit or a capability. Setting one starts a generation.
+    pub has_privileges: bool,
     /// A backup of the sealed file's only object, which should get the leased reads after this open.
     pub read_source: Option<ReplicaLocation>,
     pub quota_revision: super::QuotaRevision,

@@ -35,6 +35,7 @@ define_requests! {
         GetCapacity => Capacity,
         FindFiles => Vec<FoundEntry>,
         GetQuotas => super::QuotaReport,
+        GetPrivileges => Privileges,
     }
 }
 
@@ -147,6 +148,20 @@ pub struct SetAttributes {
     pub has_write_handle: bool,
     /// The session whose file locks protect a new size. The change is refused once that session has ended.
     pub lock_session: Option<SessionId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetPrivileges {
+    pub user: User,
+    pub file: FileId,
+}
+
+/// What a user's write does to a file's set-ID bits and capabilities.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Privileges {
+    Absent,
+    Kept,
+    Cleared,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

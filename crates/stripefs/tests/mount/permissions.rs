@@ -152,7 +152,7 @@ fn user_keeps_writing_in_a_new_generation_without_the_metadata_service() {
         let file = cluster.open_file(0, "file");
         file.write_all_at(b"data", 0).unwrap();
         file.set_modified(std::time::UNIX_EPOCH).unwrap();
-        // A privileged write fetches the new generation's layout, and queries no privileges.
+        // This write fetches the new generation's layout.
         run_in_parallel(1, |_| {
             drop(OrdinaryUser::switch_thread());
             file.write_all_at(b"d", 0).unwrap();
@@ -166,4 +166,53 @@ fn user_keeps_writing_in_a_new_generation_without_the_metadata_service() {
         replicas.iter().for_each(|node| cluster.resume_node(*node).unwrap());
         assert_eq!(read_content(&writer.join().unwrap().unwrap()), b"Data");
     });
+}
+
+#[test]
+fn write_by_squashed_root_clears_a_later_set_user_id_bit() {
+    let directory = SharedDirectory::create();
+    let (file, path) = (open_file(&directory.get_path(0, "program")), directory.get_path(1, "program"));
+    run_in_parallel(1, |_| {
+        drop(OrdinaryUser::switch_thread());
+        for _ in 0..2 {
+            set_mode(&path, 0o4755);
+            file.write_all_at(b"code", 0).unwrap();
+            assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, 0o755);
+        }
+    });
+}
+
+#[test]
+fn write_to_a_set_user_id_file_waits_for_the_metadata_service() {
+    crate::workers::run_with_cluster("defaults", |cluster| {
+        let (file, path) = (cluster.open_file(0, "program"), cluster.get_path(1, "program"));
+        file.write_all_at(b"code", 0).unwrap();
+        set_mode(&path, 0o4755);
+        // This fetches the new generation's layout.
+        assert_eq!(read_content(&file), b"code");
+        let replicas = cluster.list_nodes(stripefs_local::NodeKind::Metadata).unwrap();
+        replicas.iter().for_each(|node| cluster.pause_node(*node).unwrap());
+        let writer = std::thread::spawn(move || file.write_all_at(b"user", 0).map(|()| file));
+        crate::asynchronous_calls::wait_for_running_request(cluster);
+        replicas.iter().for_each(|node| cluster.resume_node(*node).unwrap());
+        writer.join().unwrap().unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, 0o755);
+    });
+}
+
+#[test]
+fn new_set_group_id_bit_keeps_the_modification_time_of_a_concurrent_write() {
+    let directory = SharedDirectory::create();
+    let [local, remote] = directory.open_on_both_mounts("file");
+    for index in 0..40 {
+        remote.set_modified(std::time::UNIX_EPOCH).unwrap();
+        run_in_parallel(2, |rank| match rank {
+            0 => local.set_permissions(fs::Permissions::from_mode(0o2775)).unwrap(),
+            _ => {
+                std::thread::sleep(std::time::Duration::from_micros(100 * index));
+                remote.write_all_at(b"data", 0).unwrap();
+            }
+        });
+        assert_ne!(local.metadata().unwrap().mtime(), 0, "round {index}");
+    }
 }

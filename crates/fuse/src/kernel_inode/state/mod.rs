@@ -65,7 +65,7 @@ impl Bounds {
 /// The attributes that the kernel checks itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Permissions {
-    pub(super) mode: u16,
+    mode: u16,
     uid: u32,
     gid: u32,
     link_count: u32,
