@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use stripefs_layout::{FileId, Striping};
+use stripefs_protocol::OpenPermit;
 use stripefs_protocol::metadata::*;
 
 use crate::handover::ChangeKind;
@@ -183,8 +184,14 @@ impl Client {
         max_entry_count: u32,
         includes_attributes: bool,
     ) -> Result<DirectoryPage> {
-        let call =
-            ReadDirectory { user: user.clone(), directory, after, max_entry_count, includes_attributes };
+        let call = ReadDirectory {
+            user: user.clone(),
+            directory,
+            after,
+            max_entry_count,
+            includes_attributes,
+            permit: None,
+        };
         let page = self.context.read_directory_page(call).await?;
         if !includes_attributes {
             return Ok(page);
@@ -194,6 +201,26 @@ impl Client {
             entries: entries.buffered(MAX_CONCURRENT_STAT_COUNT).try_collect().await?,
             ..page
         })
+    }
+
+    /// Checks that the user of `first_page` may read it, and returns the permit for [`Self::read_open_directory`].
+    #[doc(hidden)]
+    pub async fn open_directory(&self, first_page: ReadDirectory) -> Result<Option<OpenPermit>> {
+        let cached_page = self.context.lock_unexpired_cache().and_then(|state| state.find_page(&first_page));
+        match cached_page {
+            Some(page) => Ok(page.permit),
+            None => Ok(self
+                .context
+                .call_metadata(ReadDirectory { max_entry_count: 1, ..first_page })
+                .await?
+                .permit),
+        }
+    }
+
+    /// Reads a page with a permit. It is not cached, because its user may have lost the read permission.
+    #[doc(hidden)]
+    pub async fn read_open_directory(&self, request: ReadDirectory) -> Result<DirectoryPage> {
+        self.context.call_metadata(request).await
     }
 
     async fn complete_entry(&self, mut entry: DirectoryEntry) -> Result<DirectoryEntry> {

@@ -74,6 +74,7 @@ impl Listings {
             after: page.after,
             max_entry_count: page.entry_count,
             includes_attributes: true,
+            permit: None,
         })
     }
 }

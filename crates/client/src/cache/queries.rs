@@ -55,7 +55,7 @@ impl CacheState {
         Some(Err(FileError::NotFound.into()))
     }
 
-    fn find_page(&self, request: &ReadDirectory) -> Option<DirectoryPage> {
+    pub(crate) fn find_page(&self, request: &ReadDirectory) -> Option<DirectoryPage> {
         let directory =
             self.get_directory(request.directory).filter(|cached| cached.readers.contains(&request.user))?;
         directory.pages.get(&(request.after, request.max_entry_count)).cloned()

@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stripefs_client::{Attributes, DirectoryPage, Error, FileError, FileId, User};
 use stripefs_handover::{Persistent, Record, RecordKind};
+use stripefs_protocol::OpenPermit;
+use stripefs_protocol::metadata::ReadDirectory;
 
 use super::{FileSystem, Result};
 use crate::convert::{to_errno, to_file_type};
@@ -23,6 +25,7 @@ pub(super) struct OpenDirectory {
     directory: FileId,
     /// The permissions of whoever opened the directory apply to all users of the descriptor.
     user: User,
+    permit: Option<OpenPermit>,
     /// The latest page, and the cookie after which it starts.
     page: Mutex<Option<(u64, Arc<DirectoryPage>)>>,
 }
@@ -33,6 +36,7 @@ pub(super) struct DirectoryRecord {
     handle: u64,
     directory: FileId,
     user: User,
+    permit: Option<OpenPermit>,
 }
 
 impl Persistent for DirectoryRecord {
@@ -60,10 +64,29 @@ impl Listing {
     }
 }
 
+fn build_page_request(
+    user: &User,
+    directory: FileId,
+    after: u64,
+    permit: Option<OpenPermit>,
+) -> ReadDirectory {
+    ReadDirectory {
+        user: user.clone(),
+        directory,
+        after,
+        max_entry_count: PAGE_ENTRY_COUNT,
+        includes_attributes: false,
+        permit,
+    }
+}
+
 impl FileSystem {
     pub(crate) async fn open_directory(&self, caller: &Caller, directory: FileId) -> Result<FileHandle> {
-        let attributes = self.client.get_attributes(directory).await.map_err(to_errno)?;
-        let value = DirectoryRecord { handle: caller.request_id, directory, user: caller.get_user() };
+        let user = caller.get_user();
+        let open = self.client.open_directory(build_page_request(&user, directory, 0, None));
+        let (permit, attributes) =
+            futures::try_join!(open, self.client.get_attributes(directory)).map_err(to_errno)?;
+        let value = DirectoryRecord { handle: caller.request_id, directory, user, permit };
         let handle = self.insert_directory(self.store.insert(&value), value, Some(&attributes));
         caller.run_without_cancellation(self.discard_cached_acls(caller, directory)).await;
         Ok(handle)
@@ -75,11 +98,11 @@ impl FileSystem {
         value: DirectoryRecord,
         attributes: Option<&Attributes>,
     ) -> FileHandle {
-        let DirectoryRecord { handle, directory, user } = value;
+        let DirectoryRecord { handle, directory, user, permit } = value;
         // An earlier worker may have opened the directory for the same request.
         _ = self.release_directory(FileHandle(handle));
         self.open_directories.lock().add_handle(directory, attributes);
-        let open_directory = Arc::new(OpenDirectory { directory, user, page: Mutex::default() });
+        let open_directory = Arc::new(OpenDirectory { directory, user, permit, page: Mutex::default() });
         self.directories.insert(FileHandle(handle), open_directory, record);
         FileHandle(handle)
     }
@@ -92,7 +115,7 @@ impl FileSystem {
 
     pub(crate) async fn read_directory(&self, handle: FileHandle, after: u64) -> Result<Listing> {
         let open_directory = self.directories.get(handle)?;
-        let OpenDirectory { directory, ref user, .. } = *open_directory;
+        let OpenDirectory { directory, ref user, permit, .. } = *open_directory;
         // `rewinddir` must show the current entries.
         let cached_page = open_directory.page.lock().clone().filter(|(start, page)| {
             after > 0
@@ -102,7 +125,12 @@ impl FileSystem {
         if let Some((_, page)) = cached_page {
             return Ok(Listing { directory, after, page });
         }
-        let page = match self.client.read_directory(user, directory, after, PAGE_ENTRY_COUNT, false).await {
+        let mut result = self.client.read_directory(user, directory, after, PAGE_ENTRY_COUNT, false).await;
+        if let Err(Error::File(FileError::AccessDenied)) = result {
+            result =
+                self.client.read_open_directory(build_page_request(user, directory, after, permit)).await;
+        }
+        let page = match result {
             // The C library treats this errno, of a removed directory, as the end of the entries.
             Err(Error::File(FileError::StaleHandle)) => return Err(fuser::Errno::ENOENT),
             result => Arc::new(result.map_err(to_errno)?),

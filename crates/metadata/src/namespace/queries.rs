@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use stripefs_consensus::View;
 use stripefs_layout::{FileId, Timestamp};
+use stripefs_protocol::AccessMode;
 use stripefs_protocol::archive::FileDescription;
 use stripefs_protocol::metadata::{
     Attributes, CheckAccess, DirectoryEntry, DirectoryPage, FileError, Lookup, Open, ReadDirectory,
@@ -14,7 +15,7 @@ use super::inode::Content;
 use super::permissions::{EXECUTE, READ};
 use super::{Inode, get_attributes, get_inode};
 use crate::failure::{Result, require_condition};
-use crate::state::tables::INODES;
+use crate::state::tables::{CAPABILITY_KEY, INODES};
 
 const MAX_PAGE_ENTRY_COUNT: u32 = 4096;
 
@@ -57,7 +58,11 @@ pub(crate) fn read_link(view: &dyn View, file: FileId) -> Result<Bytes> {
 pub(crate) fn read_directory(view: &dyn View, request: &ReadDirectory) -> Result<DirectoryPage> {
     let directory = get_inode(view, request.directory)?;
     require_condition(directory.is_directory(), FileError::NotDirectory)?;
-    directory.check_permission(&request.user, READ)?;
+    let key = CAPABILITY_KEY.get_row(view, &())?;
+    if !key.as_ref().is_some_and(|key| key.verify_permit(request.permit, directory.file, AccessMode::Read)) {
+        directory.check_permission(&request.user, READ)?;
+    }
+    let permit = key.map(|key| key.sign_permit(directory.file, AccessMode::Read));
     let includes_attributes = request.includes_attributes && directory.has_permission(&request.user, EXECUTE);
     let limit = request.max_entry_count.clamp(1, MAX_PAGE_ENTRY_COUNT) as usize;
     let entries = list_entries(view, directory.file, request.after, limit + 1)?;
@@ -66,7 +71,12 @@ pub(crate) fn read_directory(view: &dyn View, request: &ReadDirectory) -> Result
         let attributes = includes_attributes.then(|| get_attributes(view, file)).transpose()?;
         Ok(DirectoryEntry { name, file, kind, cookie, attributes })
     });
-    Ok(DirectoryPage { parent: directory.get_parent(), entries: entries.collect::<Result<_>>()?, is_last })
+    Ok(DirectoryPage {
+        parent: directory.get_parent(),
+        entries: entries.collect::<Result<_>>()?,
+        is_last,
+        permit,
+    })
 }
 
 /// Returns `None` for a regular file, whose striping the controller reports.

@@ -96,8 +96,14 @@ async fn read_service_tree(fixture: &Fixture, root_path: &Path) -> (Tree, Vec<(F
     while let Some((directory, directory_path)) = directories.get(index).cloned() {
         index += 1;
         let user = build_user(0);
-        let request =
-            ReadDirectory { user, directory, after: 0, max_entry_count: 100, includes_attributes: true };
+        let request = ReadDirectory {
+            user,
+            directory,
+            after: 0,
+            max_entry_count: 100,
+            includes_attributes: true,
+            permit: None,
+        };
         for entry in fixture.call(request).await.unwrap().entries {
             let path = directory_path.join(str::from_utf8(&entry.name.0).unwrap());
             let Attributes { kind, mode, uid, gid, link_count, size, .. } = entry.attributes.unwrap();

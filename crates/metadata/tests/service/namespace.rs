@@ -19,8 +19,14 @@ async fn a_listing_returns_each_remaining_entry_once_while_the_directory_changes
     let (mut after, mut listed) = (0, Vec::new());
     loop {
         let user = build_user(1);
-        let request =
-            ReadDirectory { user, directory: ROOT, after, max_entry_count: 7, includes_attributes: false };
+        let request = ReadDirectory {
+            user,
+            directory: ROOT,
+            after,
+            max_entry_count: 7,
+            includes_attributes: false,
+            permit: None,
+        };
         let page = fixture.call(request).await.unwrap();
         assert!(page.entries.len() == 7 || page.is_last);
         for entry in page.entries {

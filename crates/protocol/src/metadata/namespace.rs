@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stripefs_layout::{ClientId, FileId, Geometry, SessionId, Striping, Timestamp};
 
 use super::{FindFiles, FoundEntry, GetQuotas, LayoutGrant, MetadataError, MetadataRequest};
-use crate::{AccessMode, define_requests};
+use crate::{AccessMode, OpenPermit, define_requests};
 
 pub const MAX_NAME_LENGTH: usize = 255;
 pub const MAX_SYMBOLIC_LINK_LENGTH: usize = 4095;
@@ -301,6 +301,8 @@ pub struct ReadDirectory {
     pub max_entry_count: u32,
     /// Needs search permission too; without it the entries have no attributes.
     pub includes_attributes: bool,
+    /// That of an earlier page. It replaces the read permission.
+    pub permit: Option<OpenPermit>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -318,6 +320,8 @@ pub struct DirectoryPage {
     pub parent: FileId,
     pub entries: Vec<DirectoryEntry>,
     pub is_last: bool,
+    #[doc(hidden)]
+    pub permit: Option<OpenPermit>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -216,3 +216,16 @@ fn new_set_group_id_bit_keeps_the_modification_time_of_a_concurrent_write() {
         assert_ne!(local.metadata().unwrap().mtime(), 0, "round {index}");
     }
 }
+
+#[test]
+fn read_permission_of_a_directory_is_checked_only_at_its_open() {
+    crate::workers::run_with_mounts(1, "defaults", |cluster| {
+        let path = cluster.get_path(0, "directory");
+        fs::create_dir_all(path.join("entry")).unwrap();
+        let entries = fs::read_dir(&path).unwrap();
+        set_mode(&path, 0o300);
+        crate::workers::inject_fault(cluster, crate::workers::REPLACE);
+        assert_eq!(Vec::from_iter(entries.map(|entry| entry.unwrap().file_name())), ["entry"]);
+        assert_eq!(get_errno(fs::read_dir(&path)), libc::EACCES);
+    });
+}
