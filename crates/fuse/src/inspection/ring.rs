@@ -2,6 +2,7 @@
 //!
 //! The kernel leaves an entry in its slot after it has copied it, until the program reuses that slot.
 
+use std::cell::LazyCell;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::sync::LazyLock;
 
@@ -139,18 +140,25 @@ impl RawEntry {
         let (_, is_vectored) =
             self.decode_opcode().filter(|(direction, _)| *direction == transfer.direction)?;
         let descriptor = self.get_descriptor();
-        let contains_offset = |start: u64| {
-            transfer
-                .offset
-                .checked_sub(start)
-                .is_some_and(|distance| is_vectored || distance < self.length.into())
+        let buffer = Buffer { address: self.address, length: self.length.into() };
+        let buffers =
+            LazyCell::new(|| if is_vectored { read_buffers(thread, buffer) } else { Some(vec![buffer]) });
+        let contains_offset = |start: u64| match transfer.offset.checked_sub(start) {
+            Some(distance @ 1..) => {
+                let lengths = buffers.iter().flatten().map(|buffer| buffer.length);
+                distance < lengths.fold(0, u64::saturating_add)
+            }
+            distance => distance.is_some(),
         };
         let has_offset = match self.offset {
             _ if self.flags & libc::RWF_APPEND != 0 => true,
             POSITION_OFFSET => {
                 transfer.is_at_old_position
                     || descriptor.is_none_or(|descriptor| {
-                        thread.find_position(descriptor).is_some_and(contains_offset)
+                        // The program may have reused its array of buffers.
+                        let is_match =
+                            |start| is_vectored && start <= transfer.offset || contains_offset(start);
+                        thread.find_position(descriptor).is_some_and(is_match)
                     })
             }
             start => contains_offset(start),
@@ -161,10 +169,9 @@ impl RawEntry {
         let ends_with_request = transfer.length / (rustix::param::page_size() as u64) + 2 * buffer_count
             < REQUEST_PAGE_COUNT
             || !is_vectored && transfer.length == self.length.into();
-        let buffer = Buffer { address: self.address, length: self.length.into() };
         let has_parallel_requests = if is_vectored {
             (transfer.direction == Direction::Write || self.offset == POSITION_OFFSET)
-                && !read_buffers(thread, buffer).is_some_and(fits_one_request)
+                && !buffers.clone().is_some_and(fits_one_request)
         } else {
             !fits_one_request([buffer])
         };

@@ -263,6 +263,30 @@ fn linked_append_overwrites_no_record_of_another_mount_while_its_thread_sleeps()
 }
 
 #[test]
+fn append_is_not_taken_for_a_vectored_write_at_a_lower_offset() {
+    let directory = SharedDirectory::create();
+    for entry_count in [1, 8] {
+        let paths = [0, 1].map(|mount_index| directory.get_path(mount_index, &entry_count.to_string()));
+        let (mut file, mut ring) = (open_file(&paths[0]), IoUring::new(entry_count).unwrap());
+        file.write_all(b"h").unwrap();
+        let mut remote = open_for_appending(&paths[1]);
+        let appender = std::thread::spawn(move || (0..100).for_each(|_| remote.write_all(b"b").unwrap()));
+        let header = [std::io::IoSlice::new(b"h")];
+        let requests = [
+            build_write(&file, 0, b"a").rw_flags(libc::RWF_APPEND).build(),
+            opcode::Writev::new(types::Fd(file.as_raw_fd()), header.as_ptr().cast(), 1).build(),
+        ];
+        while !appender.is_finished() {
+            let is_expected = |result: &i32| *result == 1 || entry_count == 1 && *result == -libc::EAGAIN;
+            let results = run_batch(&mut ring, &requests);
+            assert!(results.iter().all(is_expected), "{results:?} with {entry_count} entries");
+        }
+        appender.join().unwrap();
+        assert_eq!(read_content(&file).iter().filter(|byte| **byte == b'b').count(), 100);
+    }
+}
+
+#[test]
 fn read_at_the_end_of_the_file_affects_no_later_read() {
     let directory = SharedDirectory::create();
     let (mut file, mut ring) = (open_direct(&directory.get_path(0, "file")), IoUring::new(8).unwrap());
