@@ -16,7 +16,7 @@ fn list_suspendable_shards<'a>(step: &Step<'a>) -> impl Iterator<Item = &'a Shar
         let origin = shard.get_origin().map(|origin| origin.target);
         !shard.is_degraded()
             && origin.is_some_and(|origin| {
-                cluster.is_stable(origin) && cluster.get_space(origin).has_free_space(0)
+                cluster.is_working(origin) && cluster.get_space(origin).has_free_space(0)
             })
     })
 }

@@ -10,7 +10,7 @@ use stripefs_controller_state::migration::begin::create_drain_intent;
 use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
 use stripefs_controller_state::migration::swap::is_ready_to_swap;
 use stripefs_controller_state::record::{FileRecord, MigrationKind, RepackCause, RunningMigration};
-use stripefs_layout::{BootTime, MigrationId, TargetId};
+use stripefs_layout::{BootTime, Coding, MigrationId, Placement, TargetId};
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::moves::{has_missing_moves, is_small_file, plan_moves, plan_swap};
 use stripefs_planning::shard_moves::lacks_domains;
@@ -118,6 +118,10 @@ impl Reconciler {
         };
         if intent.get_placement().is_some_and(|placement| lacks_domains(cluster, record, placement)) {
             return Some(MigrationChange::RepackInstead(id));
+        }
+        if let Some(reason) = intent.get_placement().and_then(|placement| check_first_write(step, placement))
+        {
+            return Some(MigrationChange::Abort { id, reason });
         }
         if !self.measure_objects(step) {
             return None;
@@ -268,6 +272,19 @@ impl Reconciler {
         self.mailbox.migration_progress.lock().record_bytes(now, bytes.0, bytes.1);
         bytes.1
     }
+}
+
+/// Returns why a file without objects, which has no move that could fail, could not be written with `placement`.
+fn check_first_write(step: &Step, placement: &Placement) -> Option<String> {
+    let required_count = match step.record.get_striping().coding {
+        Coding::Fixed(geometry) => geometry.get_fragment_count(),
+        _ => step.controller.options.min_copies.into(),
+    };
+    let pool = Placement { servers: Vec::new(), ..placement.clone() };
+    let domain_count = step.cluster.get_spread(&pool).domain_count;
+    (step.record.objects.is_empty() && domain_count < required_count).then(|| {
+        format!("the file's writes need {required_count} failure domains, and the pool has {domain_count}")
+    })
 }
 
 pub(super) fn list_source_targets(record: &FileRecord) -> Vec<TargetId> {

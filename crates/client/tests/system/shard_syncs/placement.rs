@@ -214,3 +214,27 @@ async fn new_files_of_a_pool_are_written_while_its_last_server_drains() {
     write_units(&file, 0..UNIT_COUNT).await;
     file.assert_content().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_file_does_not_move_to_a_pool_in_which_it_cannot_be_written() {
+    let geometry = Geometry { data_count: 2, parity_count: 2 };
+    for (new_count, coding) in [(2, Coding::Fixed(geometry)), (1, Coding::Automatic)] {
+        let setup = start_pools(5, new_count, 0).await;
+        let striping = Some(Striping {
+            placement: select_pool("old"),
+            coding,
+            copy_count: new_count + 1,
+            ..Striping::default()
+        });
+        let options = OpenOptions { striping, ..OpenOptions::for_creating(0o644) };
+        let file = setup.client.open_path(ROOT, "/file", &options).await.unwrap();
+        let file = CodedFile { file, values: Mutex::new(vec![0]) };
+        let phase =
+            setup.wait_for_migration(setup.start_migration(&file, select_pool("new"), None).await).await;
+        assert!(
+            matches!(&phase, MigrationPhase::Aborted { reason } if reason.contains("failure domains")),
+            "{phase:?}"
+        );
+        file.write_unit(0, 1).await;
+    }
+}
