@@ -86,6 +86,7 @@ pub struct Controller {
     /// Why the periodic backup fails, and from when `status` shows that.
     pub(crate) backup_error: Mutex<Option<(String, BootTime)>>,
     pub(crate) membership_summary: Mutex<Option<stripefs_protocol::inventory::MembershipSummary>>,
+    pub(crate) history_budget: crate::history_budget::HistoryBudget,
     pub(crate) surveys: background::survey::Surveys,
     /// The files of each target that had two copies in one failure domain at its last check.
     pub(crate) domain_conflicts: Mutex<BTreeMap<TargetId, u64>>,
@@ -151,6 +152,7 @@ impl Controller {
             manifest_updates: Default::default(),
             backup_error: Mutex::default(),
             membership_summary: Mutex::default(),
+            history_budget: Default::default(),
             surveys: Default::default(),
             domain_conflicts: Mutex::default(),
             pool_shortages: Mutex::default(),

@@ -16,6 +16,7 @@ mod archive;
 mod background;
 mod barrier_pause;
 mod controller;
+mod history_budget;
 mod options;
 mod reconciler;
 mod requests;

@@ -10,10 +10,14 @@ use stripefs_protocol::coding::{CodingGroup, ShardRoute};
 use stripefs_protocol::metadata::Route;
 use stripefs_protocol::object::ReplicaLocation;
 
+/// The damaged range that stands for an object whose primary has found no source for the versions that it lacks.
+pub const UNREADABLE_OBJECT: std::ops::Range<u64> = 0..1;
+
 /// Returns whether only incomplete members remain, and have found that they cannot complete each other.
 pub fn is_history_lost(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
     let mut remaining = object.replicas.iter().filter(|replica| !cluster.is_lost(replica.target));
-    !object.damaged_ranges.is_empty()
+    object.damaged_ranges.contains(&UNREADABLE_OBJECT)
+        && (object.is_activated || is_object_lost(cluster, object))
         && remaining.all(|replica| {
             !replica.is_complete
                 && cluster.is_reachable(replica.target)

@@ -26,6 +26,8 @@ pub(crate) fn build_replica_info<D>(
     stored_bytes: u64,
     owned_bytes: u64,
     coded_bytes: u64,
+    written_bytes: u64,
+    damaged_versions: &VersionSet,
     file_label: &FileLabel,
 ) -> ReplicaInfo {
     ReplicaInfo {
@@ -35,6 +37,8 @@ pub(crate) fn build_replica_info<D>(
         covered: state.covered.clone(),
         owned_bytes,
         coded_bytes,
+        written_bytes,
+        damaged_versions: damaged_versions.clone(),
         stored_bytes,
     }
 }
@@ -56,7 +60,7 @@ pub(crate) struct ReadState {
 }
 
 impl ReadState {
-    pub fn new<D>(state: &ReplicaState<D>) -> Self {
+    pub fn new<D>(state: &ReplicaState<D>, damaged_versions: &VersionSet) -> Self {
         let attributes = &state.committed.attributes;
         Self {
             size: attributes.size,
@@ -64,7 +68,7 @@ impl ReadState {
             generation: attributes.generation,
             truncate_generation: attributes.truncates.last().map(|truncate| truncate.0).unwrap_or_default(),
             backed_range: attributes.backed_range.clone(),
-            last_missing: state.find_last_missing_version(),
+            last_missing: state.find_last_missing_version(damaged_versions),
         }
     }
 }

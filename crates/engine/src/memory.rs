@@ -59,6 +59,8 @@ struct Replica {
     stored_bytes: u64,
     owned_bytes: u64,
     coded_bytes: u64,
+    written_bytes: u64,
+    damaged_versions: VersionSet,
     file_label: FileLabel,
     shard: Option<Shard>,
 }
@@ -72,6 +74,8 @@ impl Replica {
             stored_bytes: 0,
             owned_bytes: 0,
             coded_bytes: 0,
+            written_bytes: 0,
+            damaged_versions: VersionSet::default(),
             file_label: FileLabel::default(),
             shard,
         }
@@ -88,6 +92,7 @@ impl Replica {
             let Ok(parts) = run.select_visible_parts(existing, |old| {
                 self.stored_bytes -= old.get_data_length();
                 self.owned_bytes -= old.count_owned_bytes(&stripe);
+                self.written_bytes -= if old.is_fill { 0 } else { old.count_owned_bytes(&stripe) };
                 self.coded_bytes -= old.count_coded_bytes(&stripe);
                 overwritten.extend(OverwrittenCodeword::from_run(old));
             });
@@ -95,6 +100,7 @@ impl Replica {
             for part in parts {
                 self.stored_bytes += part.get_data_length();
                 self.owned_bytes += part.count_owned_bytes(&stripe);
+                self.written_bytes += if part.is_fill { 0 } else { part.count_owned_bytes(&stripe) };
                 self.coded_bytes += part.count_coded_bytes(&stripe);
                 self.extents.overwrite_run(part);
             }
@@ -141,6 +147,9 @@ impl Replicas {
             Change::Delete => drop(self.0.remove(&id)),
             Change::Label(label) => {
                 _ = self.0.get_mut(&id).map(|replica| replica.file_label.merge_label(label))
+            }
+            Change::AddDamagedVersions(versions) => {
+                _ = self.0.get_mut(&id).map(|replica| replica.damaged_versions.insert_set(&versions))
             }
             Change::Shard(change) => self.apply_shard_change(id, change)?,
         }
@@ -386,6 +395,8 @@ impl Store for MemoryStore {
             replica.stored_bytes,
             replica.owned_bytes,
             replica.coded_bytes,
+            replica.written_bytes,
+            &replica.damaged_versions,
             &replica.file_label,
         ))
     }
@@ -401,9 +412,13 @@ impl Store for MemoryStore {
         let attributes = &replica.state.committed.attributes;
         let range = clip_read_range(range, attributes);
         let runs: Vec<_> = replica.extents.iterate_runs(range.clone()).collect();
-        assemble_read(range, ReadState::new(&replica.state), &runs, copies, |run, data, buffer| {
-            state.append_data(run, data, buffer)
-        })
+        assemble_read(
+            range,
+            ReadState::new(&replica.state, &replica.damaged_versions),
+            &runs,
+            copies,
+            |run, data, buffer| state.append_data(run, data, buffer),
+        )
     }
 
     fn read_extents(

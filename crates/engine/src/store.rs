@@ -27,6 +27,8 @@ pub enum Change {
     Shard(ShardChange),
     /// Does nothing if the replica does not exist, or has a newer label.
     Label(FileLabel),
+    /// Adds to [`ReplicaInfo::damaged_versions`]. Does nothing if the replica does not exist.
+    AddDamagedVersions(VersionSet),
 }
 
 /// Called on any thread, with no lock of the store held, and never from within [`Store::submit_change`].
@@ -38,12 +40,17 @@ pub struct ReplicaInfo {
     pub committed: CommittedPrefix,
     pub attributes: ObjectAttributes,
     pub covered: VersionSet,
+    /// Like `covered`, but some bytes of each are stored as corrupt, because no source had them intact. The replica stays
+    /// incomplete, so that it keeps asking, and so that no other replica is deleted.
+    pub damaged_versions: VersionSet,
     /// The file data on this disk, which excludes the bytes of references.
     pub stored_bytes: u64,
     /// The file data within the object's stripe, with the bytes of references and without the overflow of appends.
     pub owned_bytes: u64,
     /// The part of `owned_bytes` that references hold.
     pub coded_bytes: u64,
+    /// The part of `owned_bytes` that is not from fills.
+    pub written_bytes: u64,
     pub file_label: FileLabel,
 }
 

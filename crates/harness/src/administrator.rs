@@ -190,6 +190,7 @@ mod tests {
             id: TargetId(0),
             health: DiskHealth::Healthy,
             has_damage: false,
+            has_repairable_damage: false,
             usage: Default::default(),
             referenced_replica_count: 0,
         };

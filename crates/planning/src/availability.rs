@@ -3,7 +3,7 @@
 use stripefs_controller_state::record::{
     FileRecord, GroupRecord, ObjectRecord, Replica, ShardRecord, SyncReason, TargetCheck,
 };
-use stripefs_layout::TargetId;
+use stripefs_layout::{Epoch, TargetId};
 use stripefs_protocol::metadata::ShardState;
 
 use crate::cluster::ClusterMap;
@@ -66,6 +66,7 @@ fn can_return(cluster: &ClusterMap, target: TargetId) -> bool {
 pub fn list_needed_targets(
     cluster: &ClusterMap,
     record: &FileRecord,
+    seal_end: Epoch,
     is_damaged: impl Fn(&Replica) -> bool,
 ) -> Vec<TargetId> {
     let are_frozen_objects_read = record.are_frozen_objects_read();
@@ -73,7 +74,7 @@ pub fn list_needed_targets(
     objects
         .flat_map(|object| {
             let repair_sources = list_awaited_repair_sources(cluster, object, &is_damaged);
-            list_needed_replicas(cluster, record, object).into_iter().chain(repair_sources)
+            list_needed_replicas(cluster, record, seal_end, object).into_iter().chain(repair_sources)
         })
         .map(|replica| replica.target)
         .chain(list_live_groups(record).flat_map(|group| list_needed_shard_targets(cluster, group)))
@@ -110,6 +111,7 @@ fn list_awaited_repair_sources<'a>(
 fn list_needed_replicas<'a>(
     cluster: &'a ClusterMap,
     record: &FileRecord,
+    seal_end: Epoch,
     object: &'a ObjectRecord,
 ) -> Vec<&'a Replica> {
     let can_return = |replica: &&Replica| can_return(cluster, replica.target);
@@ -117,8 +119,9 @@ fn list_needed_replicas<'a>(
     if complete().any(|member| cluster.is_reachable(member.target)) {
         // A copy that may have been rolled back unnoticed waits for another.
         let is_reachable = |member: &Replica| cluster.is_reachable(member.target);
-        let blocked = list_unfenced_write_sets(cluster, object)
-            .filter(|write_set| !can_fence_write_set(cluster, record, object, write_set, is_reachable));
+        let blocked = list_unfenced_write_sets(cluster, object).filter(|write_set| {
+            !can_fence_write_set(cluster, record, seal_end, object, write_set, is_reachable)
+        });
         return blocked.flat_map(|write_set| object.list_replicas(write_set)).filter(can_return).collect();
     }
     let mut needed: Vec<_> = complete().filter(can_return).collect();

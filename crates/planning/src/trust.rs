@@ -1,10 +1,12 @@
 //! How far an object may rely on the disk of each copy after that disk's server has registered again.
 
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica, TargetCheck, WriteSet};
-use stripefs_layout::{ReplicaId, TargetId};
+use stripefs_layout::{Epoch, ReplicaId, TargetId};
+use stripefs_protocol::metadata::ServerState;
 use stripefs_protocol::object::DiskTrust;
+use stripefs_protocol::timing::READ_ONLY_LEASE;
 
-use crate::cluster::ClusterMap;
+use crate::cluster::{ClusterMap, count_ticks};
 use crate::failover::{is_object_lost, list_unfenced_write_sets};
 
 fn is_unproven(cluster: &ClusterMap, target: TargetId, write_set: &WriteSet) -> bool {
@@ -12,19 +14,22 @@ fn is_unproven(cluster: &ClusterMap, target: TargetId, write_set: &WriteSet) -> 
     !write_set.is_read_only() && cluster.get_target(target).lineage.unproven_epoch > write_set.epoch
 }
 
-/// Returns what the answer of `member` proves about the history of `write_set`.
+/// Returns what the answer of `member` proves about the history of `write_set`. `seal_end` is from
+/// [`FileRecord::load_seal_end`].
 pub fn assess_disk(
     cluster: &ClusterMap,
     record: &FileRecord,
+    seal_end: Epoch,
     write_set: &WriteSet,
     member: &Replica,
 ) -> DiskTrust {
     let lineage = &cluster.get_target(member.target).lineage;
-    if cluster.is_lost(member.target) {
+    if cluster.is_omitted(member.target) {
         DiskTrust::Lost
     } else if is_unproven(cluster, member.target, write_set) {
-        // After the check, the object had no writer when the disk's last process ended.
-        let has_no_later_write = record.is_immutable() || !lineage.needs_check(TargetCheck::Restart);
+        // In both cases the object had no writer when the disk's last process ended, and with it `write_set`.
+        let has_no_later_write =
+            seal_end >= lineage.unproven_epoch || !lineage.needs_check(TargetCheck::Restart);
         DiskTrust::Unproven {
             sufficient_generation: has_no_later_write.then_some(record.confirmed_generation),
             is_epoch_retained: lineage.is_epoch_retained(write_set.epoch),
@@ -38,16 +43,17 @@ pub fn assess_disk(
 pub fn can_fence_write_set(
     cluster: &ClusterMap,
     record: &FileRecord,
+    seal_end: Epoch,
     object: &ObjectRecord,
     write_set: &WriteSet,
     is_present: impl Fn(&Replica) -> bool,
 ) -> bool {
     let members: Vec<_> =
-        object.list_replicas(write_set).filter(|member| !cluster.is_lost(member.target)).collect();
+        object.list_replicas(write_set).filter(|member| !cluster.is_omitted(member.target)).collect();
     let present: Vec<_> = members.iter().filter(|member| is_present(member)).collect();
     match present[..] {
         [member] if members.len() > 1 => !matches!(
-            assess_disk(cluster, record, write_set, member),
+            assess_disk(cluster, record, seal_end, write_set, member),
             DiskTrust::Unproven { sufficient_generation: None, .. }
         ),
         _ => !present.is_empty(),
@@ -61,6 +67,42 @@ pub fn awaits_comparison(cluster: &ClusterMap, object: &ObjectRecord, target: Ta
             is_unproven(cluster, target, write_set)
                 && object.list_replicas(write_set).any(|member| member.target == target)
         })
+}
+
+/// Returns whether a member's server has registered without its disk, and none of the members that count as reachable has
+/// been heard from since. They may be gone too. A write set with them could never be activated, but every later epoch would
+/// have to fence it, so that the return of the missing disk would not help.
+pub fn awaits_survivor_heartbeat(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
+    let list_servers = |is_selected: fn(&ClusterMap, TargetId) -> bool| {
+        let members = object.list_members().filter(move |member| is_selected(cluster, member.target));
+        members.map(|member| cluster.get_server(member.target))
+    };
+    let loss_tick = list_servers(|cluster, target| {
+        cluster.is_omitted(target) && cluster.get_server(target).record.state != ServerState::Removed
+    })
+    .map(|server| server.registration_tick)
+    .max();
+    let heartbeat_tick =
+        list_servers(ClusterMap::is_reachable).map(|server| server.last_heartbeat_tick).max();
+    loss_tick.is_some() && heartbeat_tick.is_some_and(|tick| tick <= loss_tick)
+}
+
+/// Returns whether a read-only write set that the next epoch does not fence may still serve reads, from a process that
+/// has not learned of its removal or replacement.
+pub fn awaits_read_only_lease(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
+    // The margin covers the clock rates, and a page lease that began at the end.
+    const WAIT_TICKS: u64 = count_ticks(READ_ONLY_LEASE) * 3 / 2;
+    let may_serve_reads = |member: &Replica| {
+        cluster
+            .get_server(member.target)
+            .superseded_process_tick
+            .is_some_and(|tick| cluster.tick < tick + WAIT_TICKS)
+    };
+    object.prior_write_sets.iter().chain([&object.write_set]).any(|write_set| {
+        write_set.is_read_only()
+            && object.list_replicas(write_set).all(may_serve_reads)
+            && !list_unfenced_write_sets(cluster, object).any(|unfenced| unfenced == write_set)
+    })
 }
 
 /// Returns a copy that must move because another is in its failure domain. It prefers one that is incomplete.

@@ -254,6 +254,8 @@ pub struct SyncStatus {
     /// File bytes whose codeword has too few fragments, although every shard that is not lost has answered. Their
     /// object counts as synced only if no disk can ever supply more.
     pub lost_ranges: Vec<(ObjectId, Range<u64>)>,
+    /// All bytes of these objects are readable, but some fragment cannot be decoded whole.
+    pub undecodable_objects: Vec<ObjectId>,
     /// Bytes copied or decoded during this call.
     pub copied_bytes: u64,
     /// Bytes that the listings so far refer to, and that the location still lacks.

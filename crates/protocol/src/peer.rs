@@ -114,3 +114,13 @@ pub struct Activation<D = crate::coding::Content> {
     /// The rest of the history, after both `retained` and `committed`.
     pub entries: Vec<Entry<D>>,
 }
+
+impl ReplicaSummary {
+    pub fn count_tail_bytes(&self) -> u64 {
+        self.tail
+            .iter()
+            .filter_map(|entry| entry.mutation.get_data())
+            .map(|data| data.get_encoded_size())
+            .sum()
+    }
+}

@@ -1,6 +1,6 @@
 //! Requests to a storage server.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -56,7 +56,7 @@ define_requests! {
         ListReplicas => Vec<StoredReplica>,
         FindAbsentReplicas => Vec<ReplicaId>,
         FindOutdatedReplicas => BTreeSet<ReplicaId>,
-        FindDamagedReplicas => BTreeSet<ReplicaId>,
+        FindDamagedReplicas => BTreeMap<ReplicaId, crate::metadata::DamageState>,
         ProbeTier => (),
         UploadChunk => UploadOutcome,
         AccessTier => (),
@@ -310,6 +310,8 @@ pub struct StatResponse {
     pub subscriptions: Vec<Subscription>,
     pub attributes: ObjectAttributes,
     pub stored_bytes: u64,
+    /// The part of `stored_bytes` that is not from fills.
+    pub written_bytes: u64,
 }
 
 /// Lists the ranges that hold data, in ascending order.
@@ -347,6 +349,11 @@ pub struct Configure {
     pub is_provisional: bool,
     /// A provisional primary returns its history, and defers reads until a `Configure` without this flag arrives.
     pub is_history_unsaved: bool,
+    /// The history is not returned if its tail has more data.
+    pub max_history_bytes: u64,
+    /// A later epoch may not fence this one, so its primary serves reads only within
+    /// [`crate::timing::READ_ONLY_LEASE`] of a heartbeat.
+    pub is_read_only: bool,
     /// What an earlier provisional epoch has served. It counts like a replica's history, but not as a fence.
     pub saved_history: Option<Box<crate::peer::ReplicaSummary>>,
     /// The object is about to be freed, so the reply has its write table and its holes.
@@ -362,6 +369,8 @@ pub struct ObjectStatus {
     pub committed: Sequence,
     pub attributes: ObjectAttributes,
     pub stored_bytes: u64,
+    /// The part of `stored_bytes` that is not from fills.
+    pub written_bytes: u64,
     /// The part of `stored_bytes` that references hold.
     pub coded_bytes: u64,
     /// The members of the write set that are known to hold all committed data.
@@ -401,6 +410,8 @@ pub struct CatchUp {
     pub subscribes: bool,
     /// The object lacks a copy until this one ends, so its target reserves the space against clients' writes.
     pub is_repair: bool,
+    /// Bytes that no source has intact are stored as corrupt, so that the destination can serve all others by itself.
+    pub stores_damage: bool,
     pub priority: CopyPriority,
     /// Bytes per second. Forwarded writes do not count.
     pub bandwidth_limit: Option<u64>,
@@ -529,6 +540,10 @@ pub struct FetchResponse {
     pub corrupt: Option<(Sequence, Range<u64>)>,
     /// The versions that the source held before it read `extents`.
     pub covered: VersionSet,
+    /// The source holds these too, but some of their bytes only as corrupt.
+    pub damaged_versions: VersionSet,
+    /// `corrupt` is part of a fill.
+    pub is_corrupt_fill: bool,
     pub committed: CommittedPrefix,
     /// The last version that the source had received when the request arrived, committed or not.
     pub last_sequence: Sequence,

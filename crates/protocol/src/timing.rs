@@ -44,3 +44,6 @@ pub const SUBSCRIPTION_INTERVAL: Duration = Duration::from_millis(400);
 pub const TRUNCATE_RECALL_TIMEOUT: Duration = Duration::from_millis(250);
 /// A heartbeat is late if its round trip and its timer's delay together take this long.
 pub const HEARTBEAT_DELAY_THRESHOLD: Duration = Duration::from_millis(100);
+
+/// The primary of a read-only write set serves reads for this long after the start of a heartbeat that the leader has accepted.
+pub const READ_ONLY_LEASE: Duration = Duration::from_secs(8);

@@ -90,14 +90,16 @@ impl<D> ReplicaState<D> {
                 .all(|entry| self.covered.contains(entry.version.sequence))
     }
 
-    /// Returns the newest version that keeps the replica from being complete.
-    pub fn find_last_missing_version(&self) -> Option<Sequence> {
+    /// Returns the newest version that keeps the replica from being complete, apart from those in `ignored`.
+    pub fn find_last_missing_version(&self, ignored: &VersionSet) -> Option<Sequence> {
         if self.is_complete() {
             return None;
         }
         let placeholders =
             self.tail.iter().filter(|entry| is_placeholder(entry)).map(|entry| entry.version.sequence);
-        let missing = VersionSet::from_prefix(self.committed.sequence).compute_difference(&self.covered);
+        let missing = VersionSet::from_prefix(self.committed.sequence)
+            .compute_difference(&self.covered)
+            .compute_difference(ignored);
         let last_committed = missing.get_span().map(|span| Sequence(span.end.0 - 1));
         placeholders.filter(|sequence| !self.covered.contains(*sequence)).max().or(last_committed)
     }

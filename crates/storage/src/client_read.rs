@@ -205,7 +205,8 @@ impl ClientRead {
                 let (read, target) = (self.clone(), target.clone());
                 target.node.runtime.clone().spawn(async move {
                     target.damage.add_replica(read.access.replica);
-                    match repair_range(&target, read.access.replica, sequence, range).await {
+                    let repair = repair_range(&target, read.access.replica, sequence, range);
+                    match target.monitor_fetch(read.access, repair).await {
                         Ok(copies) => {
                             if !copies.is_empty() {
                                 read.add_copies(&target, copies).await;
@@ -230,9 +231,9 @@ impl ClientRead {
                 target.node.runtime.clone().spawn(async move {
                     let uncommitted_end =
                         read.uncommitted.get().map(|state| state.attributes.backed_range.end);
-                    match read_unfilled(&target, read.access.replica, output.unfilled_ranges, uncommitted_end)
-                        .await
-                    {
+                    let fetch =
+                        read_unfilled(&target, read.access.replica, output.unfilled_ranges, uncommitted_end);
+                    match target.monitor_fetch(read.access, fetch).await {
                         Ok(fetched) => read.repeat_read(&target, Some(fetched), responder),
                         Err(error) => respond_with_error(responder, error),
                     }

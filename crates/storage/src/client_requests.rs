@@ -37,7 +37,9 @@ pub(crate) enum Continuation {
     /// From this offset, with a fragment on this shard.
     ListReferences(u64, Option<ShardId>),
     Stat,
-    Configure,
+    Configure {
+        max_history_bytes: u64,
+    },
 }
 
 pub(crate) struct ClientChange {
@@ -151,6 +153,19 @@ impl Target {
                     }
                     (kind, _) => kind,
                 };
+                let epoch = driver.replica.get_state().fenced_epoch;
+                if !matches!(kind, RequestKind::Mutate(_))
+                    && target.node.read_only_lease.has_expired(driver.id, epoch, driver.conditions.now)
+                {
+                    return respond_with_error(token.responder, StorageError::NotReady);
+                }
+                // `map_data` refuses it unless the replica knows the range of each version that it lacks.
+                if matches!(token.continuation, Continuation::Map(_))
+                    && !driver.replica.get_state().is_complete()
+                    && driver.backing.is_none()
+                {
+                    kind = RequestKind::ReadAttributes;
+                }
                 if let Continuation::Read(read) = &token.continuation {
                     if read.is_leased {
                         return read.start_leased_read(&target, token.responder);
@@ -257,20 +272,23 @@ impl Token {
                         subscriptions,
                         attributes,
                         stored_bytes: info.owned_bytes,
+                        written_bytes: info.written_bytes,
                     });
                     responder.respond::<StatObject>(result);
                 }
                 (
-                    _,
+                    Continuation::Configure { max_history_bytes },
                     Reply::Configured { committed, attributes, complete_replicas, writes, unsaved_history },
                 ) => {
                     let create_status = |info: ReplicaInfo| ObjectStatus {
                         committed,
                         attributes,
                         stored_bytes: info.owned_bytes,
+                        written_bytes: info.written_bytes,
                         coded_bytes: info.coded_bytes,
                         complete_replicas,
-                        unsaved_history,
+                        unsaved_history: unsaved_history
+                            .filter(|history| history.count_tail_bytes() <= max_history_bytes),
                         // A freed object could not tell the writers of its successors about these subscribers.
                         writes: writes
                             .filter(|_| subscriptions.is_empty())
@@ -278,7 +296,7 @@ impl Token {
                     };
                     responder.respond::<Configure>(get_info().map(create_status));
                 }
-                (_, Reply::Mutated { .. }) => {}
+                (_, Reply::Mutated { .. } | Reply::Configured { .. }) => {}
             }
         });
     }
@@ -306,7 +324,8 @@ async fn map_data(
     let base = uncommitted.as_ref().map(|state| state.base);
     let local_map = target.read_store(move |store| {
         let convert_error = |error| checked_target.convert_error(error);
-        let info = store.get_replica_info(replica).map_err(convert_error)?;
+        let mut info = store.get_replica_info(replica).map_err(convert_error)?;
+        info.covered.insert_set(&info.damaged_versions);
         if !info.covered.contains_prefix(info.committed.last)
             || base.is_some_and(|base| base != info.committed.last)
         {

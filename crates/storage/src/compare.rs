@@ -112,6 +112,8 @@ mod tests {
 
     fn compare_replicas(replicas: [Replica; 2]) -> (u64, u64, Option<Discrepancy>) {
         let [first, second] = replicas.map(|(covered, extents)| FetchResponse {
+            damaged_versions: VersionSet::default(),
+            is_corrupt_fill: false,
             extents: Vec::from_iter(extents.iter().map(|&(sequence, offset, text)| Extent {
                 sequence: Sequence(sequence),
                 is_fill: false,

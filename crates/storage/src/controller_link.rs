@@ -44,7 +44,9 @@ impl ProblemQueue {
                 .collect();
             // The timeout keeps a report about a peer from arriving long after the peer has recovered.
             if !reports.is_empty()
-                && let Err(error) = metadata.call(ReportProblems { reports }, Some(SILENCE_TIMEOUT)).await
+                && let Err(error) = metadata
+                    .call(ReportProblems { padding: Vec::new(), reports }, Some(SILENCE_TIMEOUT))
+                    .await
             {
                 tracing::debug!(%error, "cannot report problems to the controller");
             }
@@ -105,6 +107,9 @@ pub(crate) async fn send_heartbeats(
             _ => {}
         }
         is_connected = result.is_ok();
+        if is_connected {
+            node.read_only_lease.record_heartbeat(start_time);
+        }
         if let Some(position) = result.as_ref().ok().and_then(|response| response.position) {
             node.seen_metadata.record_position(position);
         }

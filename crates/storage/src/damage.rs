@@ -1,6 +1,6 @@
 //! The replicas of a target that are known to be damaged. Each stays listed until it is repaired or deleted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,8 +23,10 @@ const RETRY_BACKOFF: Backoff = Backoff::new(POLL_INTERVAL, Duration::from_secs(3
 #[derive(Default)]
 struct State {
     pending: DamagedRanges,
-    /// Has left `pending`, and returns there if its repair fails.
-    in_repair: Option<ReplicaId>,
+    /// Those of `pending` that have damage for which no repair has failed with `DataLost`.
+    repairable: BTreeSet<ReplicaId>,
+    /// Has left `pending` in this state, and returns there if its repair fails.
+    in_repair: Option<(ReplicaId, DamageState)>,
     has_checked_files: bool,
     /// Checked whole since their damage began. Damage that lasts must not repeat that.
     checked_replicas: BTreeSet<ReplicaId>,
@@ -35,6 +37,13 @@ pub(crate) struct DamageList(Mutex<State>);
 
 impl DamageList {
     pub fn add_range(&self, replica: ReplicaId, range: Range<u64>) {
+        let mut state = self.0.lock();
+        state.pending.add_range(replica, range);
+        state.repairable.insert(replica);
+    }
+
+    /// No other member has an intact copy of `range`.
+    pub fn add_lost_range(&self, replica: ReplicaId, range: Range<u64>) {
         self.0.lock().pending.add_range(replica, range);
     }
 
@@ -43,6 +52,7 @@ impl DamageList {
         let mut state = self.0.lock();
         if state.checked_replicas.insert(replica) {
             state.pending.add_range(replica, 0..u64::MAX);
+            state.repairable.insert(replica);
         }
     }
 
@@ -66,8 +76,10 @@ impl DamageList {
 
     pub fn get_state(&self) -> DamageState {
         let state = self.0.lock();
-        if !state.pending.0.is_empty() || state.in_repair.is_some() {
+        if !state.repairable.is_empty() || matches!(state.in_repair, Some((_, DamageState::Damaged))) {
             DamageState::Damaged
+        } else if !state.pending.0.is_empty() || state.in_repair.is_some() {
+            DamageState::Unrepairable
         } else if state.has_checked_files {
             DamageState::Clean
         } else {
@@ -75,9 +87,13 @@ impl DamageList {
         }
     }
 
-    fn list_replicas(&self) -> BTreeSet<ReplicaId> {
+    fn list_replicas(&self) -> BTreeMap<ReplicaId, DamageState> {
         let state = self.0.lock();
-        state.pending.0.keys().copied().chain(state.in_repair).collect()
+        let mut replicas =
+            BTreeMap::from_iter(state.pending.0.keys().map(|&id| (id, DamageState::Unrepairable)));
+        replicas.extend(state.in_repair);
+        replicas.extend(state.repairable.iter().map(|&id| (id, DamageState::Damaged)));
+        replicas
     }
 }
 
@@ -85,7 +101,7 @@ impl DamageList {
 pub(crate) async fn find_damaged_replicas(
     target: &Arc<Target>,
     checks_files: bool,
-) -> Result<BTreeSet<ReplicaId>, StorageError> {
+) -> Result<BTreeMap<ReplicaId, DamageState>, StorageError> {
     let owner = target.clone();
     // The store reports a range only once, so it is added even if this future is dropped.
     let result = target.read_store(move |store| {
@@ -111,10 +127,14 @@ pub(crate) async fn run_repairs(target: &Arc<Target>) {
         runtime.sleep(interval).await;
         let Ok(replicas) = find_damaged_replicas(target, false).await else { return };
         let mut has_progress = replicas.is_empty();
-        for replica in replicas {
+        for replica in replicas.into_keys() {
             let range = {
                 let mut state = damage.lock();
-                state.in_repair = Some(replica);
+                let is_repairable = state.repairable.remove(&replica);
+                state.in_repair = Some((
+                    replica,
+                    if is_repairable { DamageState::Damaged } else { DamageState::Unrepairable },
+                ));
                 state.pending.0.remove(&replica)
             };
             scrub_range(target, replica, range.unwrap_or_default(), Pace::Repair).await;

@@ -20,6 +20,7 @@ mod node;
 mod node_meter;
 mod options;
 mod page_leases;
+mod read_only_lease;
 mod read_queue;
 mod references;
 mod registration;

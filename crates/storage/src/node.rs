@@ -11,7 +11,7 @@ use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::page_lease::{PeerEnvelope, SubscriptionHandover};
 use stripefs_protocol::peer::{PeerBody, PeerMessage, PrimaryMessage};
 use stripefs_protocol::storage::ServerClock;
-use stripefs_rpc::{Lane, Transport};
+use stripefs_rpc::{Lane, MetadataClient, Transport};
 use stripefs_runtime::Runtime;
 
 use crate::StorageOptions;
@@ -21,16 +21,19 @@ use crate::controller_link::ProblemQueue;
 use crate::io_class::{Direction, Link, count_attached_bytes};
 use crate::node_meter::SenderTable;
 use crate::page_leases::Coordinators;
+use crate::read_only_lease::ReadOnlyLease;
 use crate::registration::SeenMetadata;
 
 pub(crate) struct Node {
     pub runtime: Runtime,
     pub transport: Arc<dyn Transport>,
+    pub metadata: MetadataClient,
     pub link: Link,
     pub senders: Mutex<SenderTable>,
     pub shard_client: ShardClient,
     pub options: StorageOptions,
     pub registration: Epoch,
+    pub read_only_lease: ReadOnlyLease,
     pub seen_metadata: SeenMetadata,
     pub start_time: BootTime,
     pub coordinators: Arc<Coordinators>,

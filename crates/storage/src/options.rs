@@ -21,6 +21,8 @@ pub struct StorageOptions {
     pub pool: Option<String>,
     /// The configured directories that could not be opened, for `status` to report.
     pub omitted_targets: Vec<String>,
+    /// Some of those are still being opened.
+    pub has_pending_targets: bool,
     /// What earlier processes have recorded about the disks. Without it, a restart proves less.
     pub final_counters: Vec<FinalCounter>,
     /// For a restore of the metadata.
@@ -61,6 +63,7 @@ impl StorageOptions {
             address,
             pool: None,
             omitted_targets: Vec::new(),
+            has_pending_targets: false,
             final_counters: Vec::new(),
             learned_settings: LearnedSettings::default(),
             bandwidth_limit: None,

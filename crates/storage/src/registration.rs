@@ -120,6 +120,7 @@ pub(crate) async fn register_server(
         },
         disks: join_all(stores.iter().map(collect_evidence)).await,
         final_counters: options.final_counters.clone(),
+        has_pending_targets: options.has_pending_targets,
     };
     let add_incarnation = move |label: &mut DiskLabel| {
         label.incarnations.retain(|known| *known != incarnation);

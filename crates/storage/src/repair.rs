@@ -30,8 +30,10 @@ pub(crate) async fn repair_range(
     range: Range<u64>,
 ) -> Result<Vec<Extent>, StorageError> {
     let result = copy_from_members(target, replica, sequence, range.clone()).await;
-    if !result.as_ref().is_ok_and(Vec::is_empty) {
-        target.damage.add_range(replica, range);
+    match &result {
+        Ok(copies) if copies.is_empty() => {}
+        Err(StorageError::DataLost(_)) => target.damage.add_lost_range(replica, range),
+        _ => target.damage.add_range(replica, range),
     }
     result
 }

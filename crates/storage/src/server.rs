@@ -82,6 +82,7 @@ impl StorageServer {
             runtime: runtime.clone(),
             shard_client: ShardClient::new(runtime.clone(), transport.clone()),
             transport,
+            metadata: metadata.clone(),
             upload_credits: CreditPool::new(
                 runtime.clone(),
                 link.create_prefetch_window(MAX_UPLOAD_READ_BYTES),
@@ -91,6 +92,7 @@ impl StorageServer {
             registration: registration.epoch,
             seen_metadata,
             senders: Default::default(),
+            read_only_lease: Default::default(),
             problems,
             archive: archive::ArchiveCache::default(),
             tier_window: FetchWindow::new(runtime.clone()),
@@ -209,7 +211,10 @@ impl StorageServer {
                         driver.update_backing(&target, &mut configure);
                         driver.groups = std::mem::take(&mut configure.groups);
                         driver.subscriptions.begin_epoch(&configure.configuration);
-                        let token = Token { responder, continuation: Continuation::Configure };
+                        target.node.read_only_lease.record_configuration(driver.id, &configure);
+                        let continuation =
+                            Continuation::Configure { max_history_bytes: configure.max_history_bytes };
+                        let token = Token { responder, continuation };
                         driver.replica.handle_configure(driver.conditions, token, configure);
                     }
                     Err(error) => respond_with_error(responder, error),

@@ -356,6 +356,7 @@ impl Target {
         let mut completions = Vec::with_capacity(replicas.len());
         self.table.write().deleted.extend(&replicas);
         for &replica in &replicas {
+            self.node.read_only_lease.forget_replica(replica);
             let slot = self.table.read().slots.get(&replica).cloned();
             slot.into_iter().for_each(|slot| self.remove_slot(replica, &mut slot.lock()));
             let (sender, receiver) = oneshot::channel();

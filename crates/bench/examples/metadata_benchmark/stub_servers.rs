@@ -67,6 +67,7 @@ impl Service for StubService {
             Ok(StorageRequest::Configure(call)) => {
                 let members = call.configuration.write_set.iter();
                 responder.respond::<Configure>(Ok(ObjectStatus {
+                    written_bytes: 0,
                     unsaved_history: None,
                     coded_bytes: 0,
                     writes: None,
@@ -110,7 +111,12 @@ pub async fn start_stub_servers(cluster: &LocalCluster, population: &Population)
     );
     let start_server = async |index| {
         let server = population.build_registration(index);
-        let request = JoinCluster { server, disks: vec![Default::default()], final_counters: Vec::new() };
+        let request = JoinCluster {
+            server,
+            disks: vec![Default::default()],
+            final_counters: Vec::new(),
+            has_pending_targets: false,
+        };
         let (client, registration) = (client.clone(), client.call(request, None).await?);
         let target = registration.targets[0].target;
         tokio::spawn(async move {

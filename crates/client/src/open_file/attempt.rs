@@ -281,7 +281,7 @@ impl OpenFile {
                 retry.reset(self.context.runtime.get_boot_time());
                 return Ok(());
             }
-            self.check_object_loss(object).await?;
+            self.check_object_loss(object, (!is_stale).then_some(route.epoch)).await?;
             self.record_failure(retry, object, &error)?;
             let has_changed = |current: &LayoutView| {
                 if is_stale {
@@ -306,9 +306,18 @@ impl OpenFile {
         }
     }
 
-    /// Fails if no wait can end, because `object` or one that a layout change needs has no copy left.
-    async fn check_object_loss(self: &Arc<Self>, object: ObjectId) -> Result<()> {
-        let is_lost = |view: &LayoutView| view.get_object(object).is_ok_and(|object| object.route.is_lost);
+    /// Fails if no wait can end, because `object` or one that a layout change needs has no copy left. The primary of a
+    /// later epoch than `failed_epoch` is tried first, since it may have a part of the object.
+    async fn check_object_loss(
+        self: &Arc<Self>,
+        object: ObjectId,
+        failed_epoch: Option<stripefs_layout::Epoch>,
+    ) -> Result<()> {
+        let is_lost = |view: &LayoutView| {
+            view.get_object(object).is_ok_and(|object| {
+                object.route.is_lost && failed_epoch.is_none_or(|epoch| epoch == object.route.epoch)
+            })
+        };
         let has_failed =
             matches!(self.refresh.lock().error, Some(Error::Metadata(MetadataError::ObjectLost { .. })));
         // A lost disk can return, so only a new answer counts.

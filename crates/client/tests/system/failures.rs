@@ -1,6 +1,9 @@
 //! Retries, deadlines and timeouts.
 
+mod data_links;
 mod lost_history;
+mod power_loss;
+mod read_only_write_sets;
 
 use std::time::Duration;
 

@@ -69,7 +69,7 @@ pub struct Link {
     /// Calls to this address time out.
     pub silent_address: Mutex<Option<SocketAddr>>,
     /// The same for the connections that carry file data, whose messages are lost.
-    pub blocked_data_address: Mutex<Option<SocketAddr>>,
+    pub blocked_data_addresses: Mutex<Vec<SocketAddr>>,
 }
 
 impl Link {
@@ -97,7 +97,7 @@ impl Link {
     }
 
     fn is_blocked(&self, address: SocketAddr, lane: Lane) -> bool {
-        matches!(lane, Lane::Data(_)) && *self.blocked_data_address.lock() == Some(address)
+        matches!(lane, Lane::Data(_)) && self.blocked_data_addresses.lock().contains(&address)
     }
 
     /// Returns `None` if either end is a stopped server.
@@ -259,7 +259,7 @@ impl Cluster {
             peer,
             interceptor: Mutex::default(),
             silent_address: Mutex::default(),
-            blocked_data_address: Mutex::default(),
+            blocked_data_addresses: Mutex::default(),
         })
     }
 

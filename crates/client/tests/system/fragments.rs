@@ -261,7 +261,8 @@ async fn a_read_or_the_scrub_reports_a_corrupt_fragment_until_it_is_replaced() {
         sleep_seconds(if is_read { 5 } else { 50 }).await;
         assert!(*report_count.lock() >= 2);
         let search = FindDamagedReplicas { target: test.location.target, checks_files: false };
-        assert_eq!(test.call_as_server(search.clone()).await.unwrap(), [test.location.replica].into());
+        let expected = [(test.location.replica, stripefs_protocol::metadata::DamageState::Damaged)];
+        assert_eq!(test.call_as_server(search.clone()).await.unwrap(), expected.into());
 
         test.call_as_client(test.build_put(1, 5000)).await.unwrap();
         sleep_seconds(40).await;

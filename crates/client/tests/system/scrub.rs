@@ -8,8 +8,9 @@ use stripefs_metadata::MetadataOptions;
 use stripefs_protocol::metadata::{
     CheckCursor, CheckServerStop, CheckTarget, InconsistencyKind, ReplicaReport, StopBlocker, StripingReport,
 };
+use stripefs_protocol::storage::StorageRequest;
 
-use crate::fixture::{Cluster, UNIT, create_data, open_striped, read_runs, sleep_seconds};
+use crate::fixture::{Cluster, Fault, Request, UNIT, create_data, open_striped, read_runs, sleep_seconds};
 
 /// Returns the primary and the backup of the only object of `file`.
 pub async fn get_replicas(client: &Client, file: &File) -> [ReplicaReport; 2] {
@@ -242,4 +243,39 @@ async fn a_primary_that_cannot_read_its_disk_fetches_many_extents_at_once() {
     sleep_seconds(1).await;
     cluster.disks[get_replicas(&client, &file).await[0].server.0 as usize].set_read_errors(true);
     assert_eq!(tokio::time::timeout(Duration::from_millis(500), read_runs(&file)).await, Ok(vec![(1, 2000)]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_bytes_do_not_hide_repairable_damage_from_the_stop_check() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let (file, administration) = (open_striped(&client, 1).await, client.get_administration());
+    file.write_at(0, create_data(1, 2 * UNIT)).await.unwrap();
+    sleep_seconds(1).await;
+    let [primary, backup] = get_replicas(&client, &file).await;
+    let corrupt_block = |report: &ReplicaReport, offset: u64| {
+        cluster.disks[report.server.0 as usize].corrupt_range(report.location.replica, offset..offset + 1)
+    };
+    let list_blockers = async || {
+        let request = CheckServerStop { servers: vec![backup.server], after: None };
+        administration.call(request).await.unwrap().blockers
+    };
+    corrupt_block(&primary, 0);
+    corrupt_block(&backup, 0);
+    assert!(file.read_at(0, 1).await.is_err());
+    sleep_seconds(60).await;
+    assert_eq!(list_blockers().await, []);
+
+    let link = &cluster.server_links[primary.server.0 as usize];
+    link.set_interceptor(|request| match request {
+        Request::Storage(StorageRequest::Fetch(_)) => Fault::Refuse,
+        _ => Fault::None,
+    });
+    corrupt_block(&primary, UNIT);
+    assert!(file.read_at(UNIT, 1).await.is_err());
+    assert_eq!(list_blockers().await, [(file.get_id(), StopBlocker::LastCopy)]);
+
+    link.clear_interceptor();
+    sleep_seconds(60).await;
+    assert_eq!(list_blockers().await, []);
 }

@@ -154,8 +154,8 @@ async fn a_backup_that_answers_but_receives_no_data_is_replaced() {
     let file = open_striped(&client, 1).await;
     file.write_at(0, create_data(1, UNIT)).await.unwrap();
     let [primary, backup] = crate::scrub::get_replicas(&client, &file).await;
-    *cluster.server_links[primary.server.0 as usize].blocked_data_address.lock() =
-        Some(backup.location.address);
+    *cluster.server_links[primary.server.0 as usize].blocked_data_addresses.lock() =
+        vec![backup.location.address];
     let write = file.write_at(0, create_data(2, UNIT));
     tokio::time::timeout(Duration::from_secs(5), write).await.unwrap().unwrap();
     assert_eq!(read_runs(&file).await, [(2, UNIT)]);

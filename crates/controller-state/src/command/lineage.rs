@@ -149,6 +149,23 @@ pub fn admit_server(transaction: &mut dyn Transaction, command: AdmitServer) -> 
     Ok(())
 }
 
+/// A target that stays omitted is recognized by its last run, which is older than its server's registration.
+pub fn admit_partial_server(
+    transaction: &mut dyn Transaction,
+    command: AdmitServer,
+) -> Result<(), UpdateError> {
+    let previous_targets = TARGETS.scan_rows(transaction, &(), None, usize::MAX)?;
+    admit_server(transaction, command)?;
+    for (id, previous) in previous_targets {
+        if TARGETS.get_row(transaction, &id)?.is_some_and(|target| target.is_lost)
+            && TARGET_LINEAGES.get_row(transaction, &id)?.is_some_and(|lineage| !lineage.runs.is_empty())
+        {
+            TARGETS.put_row(transaction, &id, &previous);
+        }
+    }
+    Ok(())
+}
+
 /// Has no effect if the target has registered again since `registration`.
 pub fn finish_target_check(
     transaction: &mut dyn Transaction,

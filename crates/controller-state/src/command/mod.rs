@@ -81,6 +81,8 @@ pub enum Command {
     },
     SaveHistory(saved_history::HistoryPart),
     RecordOutages(Vec<(TargetId, Epoch, std::time::Duration)>),
+    /// The server is still opening some targets, so those that it omits count as down instead of lost.
+    AdmitPartialServer(lineage::AdmitServer),
 }
 
 impl Command {
@@ -101,6 +103,7 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
         Command::UpdateFile(update) => file::update_file(transaction, update),
         Command::RegisterServer(register) => membership::register_server(transaction, register),
         Command::AdmitServer(command) => lineage::admit_server(transaction, command),
+        Command::AdmitPartialServer(command) => lineage::admit_partial_server(transaction, command),
         Command::FinishTargetCheck { target, registration, check } => {
             lineage::finish_target_check(transaction, target, registration, check)
         }

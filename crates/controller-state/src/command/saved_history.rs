@@ -55,6 +55,23 @@ pub fn find_saved_epoch(view: &dyn View, object: ObjectId) -> Result<Option<Epoc
     Ok(SAVED_HISTORIES.get_row(view, &object)?.map(|(epoch, _)| Epoch(epoch)))
 }
 
+pub fn count_history_bytes(view: &dyn View, object: ObjectId) -> Result<u64, StoreError> {
+    let parts = SAVED_HISTORY_PARTS.scan_rows(view, &object, None, usize::MAX)?;
+    Ok(parts.iter().map(|(_, data)| data.len() as u64).sum())
+}
+
+/// Reads all saved histories.
+pub fn count_saved_bytes(view: &dyn View) -> Result<u64, StoreError> {
+    const PARTS_PER_PAGE: usize = 16;
+    let (mut total_bytes, mut after) = (0, None);
+    loop {
+        let parts = SAVED_HISTORY_PARTS.scan_rows(view, &(), after.as_ref(), PARTS_PER_PAGE)?;
+        let Some((last_key, _)) = parts.last() else { return Ok(total_bytes) };
+        after = Some(*last_key);
+        total_bytes += parts.iter().map(|(_, data)| data.len() as u64).sum::<u64>();
+    }
+}
+
 /// Returns the saved history of `object`, if it is from an epoch before `epoch`.
 pub fn load_history(
     view: &dyn View,

@@ -64,6 +64,9 @@ pub const SKIPPED_IDS: Table<(), Vec<crate::command::timeline::SkippedIds>> = Ta
 /// The complete history in `SAVED_HISTORY_PARTS`.
 pub const SAVED_HISTORIES: Table<ObjectId, HistoryId> = Table::new(186);
 pub const SAVED_HISTORY_PARTS: Table<(ObjectId, (HistoryId, u32)), Vec<u8>> = Table::new(187);
+/// For a file that is not sealed, the cluster's last epoch when it ceased to be. No command's result depends on it, and a
+/// missing row only makes a restarted disk wait for another copy.
+pub const SEAL_ENDS: Table<FileId, Epoch> = Table::new(188);
 
 /// A restore has found replicas up to this ID. Only an administrator deletes those that no record references.
 pub const LAST_RETAINED_REPLICA: Table<(), ReplicaId> = Table::new(190);

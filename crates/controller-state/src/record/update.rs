@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stripefs_consensus::{StoreError, Table, Transaction};
-use stripefs_layout::{FileId, Generation, ObjectId, ReplicaId, TargetId};
+use stripefs_consensus::{StoreError, Table, Transaction, View};
+use stripefs_layout::{Epoch, FileId, Generation, ObjectId, ReplicaId, TargetId};
 use stripefs_protocol::metadata::FileError;
 
 use super::tables::*;
@@ -25,6 +25,8 @@ struct IndexEntries {
     generation: Generation,
     object_count: u64,
     degraded_object_count: u64,
+    is_sealed: bool,
+    has_fill: bool,
     is_pending: bool,
     is_damaged: bool,
     archive: ArchiveEntries,
@@ -35,6 +37,8 @@ impl IndexEntries {
         let mut entries = Self {
             generation: record.generation,
             object_count: record.objects.len() as u64,
+            is_sealed: record.seal_state == SealState::Sealed,
+            has_fill: record.get_fill().is_some(),
             is_pending: record.has_outstanding_work(),
             is_damaged: record.is_damaged(),
             archive: ArchiveEntries::new(record),
@@ -75,6 +79,16 @@ impl IndexEntries {
                     .extend(group.shards.iter().flat_map(ShardRecord::list_needed_locations).map(get_key));
             }
         }
+    }
+}
+
+impl FileRecord {
+    /// Returns the last epoch up to which no client has written since the file was last sealed, or zero if that is unknown.
+    pub fn load_seal_end(&self, view: &dyn View, file: FileId) -> Result<Epoch, StoreError> {
+        if self.seal_state == SealState::Sealed {
+            return Ok(Epoch(u64::MAX));
+        }
+        Ok(SEAL_ENDS.get_row(view, &file)?.unwrap_or_default())
     }
 }
 
@@ -127,10 +141,25 @@ impl<'a> FileUpdate<'a> {
         }
         FILES.put_row(self.transaction, &self.file, record);
         let entries = IndexEntries::new(record);
+        // Without the backing, a disk that has lost fills could not repeat them.
+        let has_fill_ended = self.previous.has_fill && !entries.has_fill;
+        if has_fill_ended || (entries.is_sealed && !self.previous.is_sealed) {
+            self.delete_seal_end()?;
+        } else if self.previous.is_sealed && !entries.is_sealed && self.previous.object_count > 0 {
+            SEAL_ENDS.put_row(self.transaction, &self.file, &self.counters.last_epoch);
+        }
         self.update_indexes(&entries, true)
     }
 
-    pub fn delete_record(self) -> Result<(), StoreError> {
+    fn delete_seal_end(&mut self) -> Result<(), StoreError> {
+        if SEAL_ENDS.get_row(self.transaction, &self.file)?.is_some() {
+            SEAL_ENDS.delete_row(self.transaction, &self.file);
+        }
+        Ok(())
+    }
+
+    pub fn delete_record(mut self) -> Result<(), StoreError> {
+        self.delete_seal_end()?;
         FILES.delete_row(self.transaction, &self.file);
         self.update_indexes(&IndexEntries::default(), false)
     }

@@ -190,7 +190,12 @@ fn a_removed_server_is_a_lost_domain_unless_it_was_empty() {
             let membership =
                 Some(MembershipSummary { servers: vec![content], ..MembershipSummary::default() });
             let report = ServerReport {
-                request: JoinCluster { server, disks: Vec::new(), final_counters: Vec::new() },
+                request: JoinCluster {
+                    server,
+                    disks: Vec::new(),
+                    final_counters: Vec::new(),
+                    has_pending_targets: false,
+                },
                 hints: vec![RestoreHints { membership, ..RestoreHints::default() }],
                 unusable_disks: [].into(),
             };

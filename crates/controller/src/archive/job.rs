@@ -222,6 +222,7 @@ impl Job {
         self.retry_step(|| async {
             self.find_releasable_copy()?;
             let mut grant = self.fetch_grant(Vec::new()).await?;
+            self.check_lost_objects(&grant).await?;
             let lost_objects =
                 Vec::from_iter(grant.routes.extract_if(.., |route| route.is_lost).map(|route| route.object));
             self.check_appends(&grant, copy.size).await?;
@@ -232,6 +233,28 @@ impl Job {
             .await
         })
         .await
+    }
+
+    /// Fails if removed servers still serve a lost object. It cannot be frozen, so its readers would miss later writes.
+    async fn check_lost_objects(&self, grant: &LayoutGrant) -> JobResult {
+        let is_abandoned =
+            |route: &&Route| route.is_lost && self.controller.cluster.read().is_lost(route.primary.target);
+        let calls = grant.routes.iter().filter(is_abandoned).map(|&Route { epoch, primary, .. }| {
+            let access = ObjectAccess {
+                target: primary.target,
+                replica: primary.replica,
+                epoch,
+                capability: grant.capability,
+            };
+            let reply = self.controller.call_storage(primary.address, Lane::Control, StatObject { access });
+            async move { reply.await.ok().map(|_| primary.address) }
+        });
+        match futures::future::join_all(Vec::from_iter(calls)).await.into_iter().flatten().next() {
+            Some(address) => Err(JobError::Aborted(format!(
+                "the removed storage server at {address} still serves the file; stop it first"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Returns `None` if the file has no objects to free.

@@ -89,16 +89,19 @@ impl Outage {
         self.damaged_replicas.get(&target).is_some_and(|replicas| replicas.contains(&replica))
     }
 
-    pub fn list_needed_targets(&self, record: &FileRecord) -> Vec<TargetId> {
-        list_needed_targets(&self.cluster, record, |replica| self.is_damaged(replica.target, replica.id))
+    fn list_needed_targets(&self, file: FileId, record: &FileRecord) -> Result<Vec<TargetId>, StoreError> {
+        let seal_end = record.load_seal_end(&*self.view, file)?;
+        Ok(list_needed_targets(&self.cluster, record, seal_end, |replica| {
+            self.is_damaged(replica.target, replica.id)
+        }))
     }
 
     /// Visits one page of the files after `after` that may have lost more than one copy, in ascending order.
-    /// Returns where the next page starts.
+    /// `visit` also gets the offline targets that the file needs. Returns where the next page starts.
     pub fn visit_files(
         &self,
         after: Option<FileId>,
-        mut visit: impl FnMut(FileId, &FileRecord),
+        mut visit: impl FnMut(FileId, &FileRecord, Vec<TargetId>),
     ) -> Result<Option<FileId>, StoreError> {
         let view = &*self.view;
         // A file's value is the target of its first offline or damaged replica, or `None` if it has several.
@@ -119,7 +122,7 @@ impl Outage {
             if (only_target.is_none() || PENDING_FILES.get_row(view, &file)?.is_some())
                 && let Some(record) = FILES.get_row(view, &file)?
             {
-                visit(file, &record);
+                visit(file, &record, self.list_needed_targets(file, &record)?);
             }
         }
         Ok(end)
@@ -150,10 +153,9 @@ impl Outage {
             failed_restore_count: count_rows(view, FAILED_RESTORES, usize::MAX)?,
             ..Survey::default()
         };
-        let mut add_file = |file, record: &FileRecord| {
+        let mut add_file = |file, record: &FileRecord, needed_targets: Vec<TargetId>| {
             let repeated_count = count_repeated_members(cluster, record);
             survey.degraded_object_count = survey.degraded_object_count.saturating_sub(repeated_count);
-            let needed_targets = self.list_needed_targets(record);
             if !needed_targets.is_empty() {
                 survey.unavailable_file_count += 1;
                 survey.unavailable_files.push(file);

@@ -122,6 +122,7 @@ fn start_size_query(
         sources: Vec::new(),
         subscribes: false,
         is_repair: true,
+        stores_damage: false,
         priority: CopyPriority::Repair,
         bandwidth_limit: None,
         duration: Duration::ZERO,
@@ -211,6 +212,9 @@ impl Reconciler {
                     sources,
                     subscribes: subscribes && copy.sealed_generation != Some(record.generation),
                     is_repair: !replica.is_destination(),
+                    stores_damage: !replica.is_destination()
+                        && copy.has_all_sources
+                        && !object.damaged_ranges.is_empty(),
                     priority: copy_mode.priority.filter(|_| replica.is_destination()).unwrap_or(priority),
                     bandwidth_limit: bandwidth_share
                         .filter(|_| subscribes || (copy_mode.keeps_limit && replica.is_destination())),

@@ -64,7 +64,10 @@ fn assess_disks(step: &Step, object: &ObjectRecord, prior: &WriteSet) -> Vec<Dis
     if step.controller.options.rollback_defect == Some(crate::RollbackDefect::TrustRestartedDisk) {
         return vec![DiskTrust::Full; prior.members.len()];
     }
-    object.list_replicas(prior).map(|member| assess_disk(step.cluster, step.record, prior, member)).collect()
+    object
+        .list_replicas(prior)
+        .map(|member| assess_disk(step.cluster, step.record, step.seal_end, prior, member))
+        .collect()
 }
 
 fn build_configuration(step: &Step, object: &ObjectRecord) -> ObjectConfiguration {
@@ -131,6 +134,8 @@ impl Reconciler {
                     generation_changes,
                     is_provisional: object.write_set.is_read_only() && !record.is_immutable(),
                     is_history_unsaved: false,
+                    max_history_bytes: 0,
+                    is_read_only: object.write_set.is_read_only(),
                     saved_history: None,
                     is_frozen: object.freeze.is_some() && record.get_freeze_generation() == freed_generation,
                     last_epoch: if has_agreed { step.last_epoch } else { Epoch::default() },

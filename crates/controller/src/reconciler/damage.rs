@@ -14,10 +14,8 @@ use stripefs_protocol::storage::{CopyPriority, ObjectAccess, Read};
 use stripefs_rpc::Lane;
 
 use super::{Event, ObjectTracker, Reconciler, Step};
-use crate::routes::describe_groups;
+use crate::routes::{UNREADABLE_OBJECT, describe_groups};
 
-/// Stands for an object that serves no read at all, so that any successful read disproves it.
-const UNREADABLE_OBJECT: Range<u64> = 0..1;
 const MAX_FRUITLESS_PASS_COUNT: u32 = 3;
 
 #[derive(Default)]
@@ -49,12 +47,12 @@ impl DamageState {
 /// Returns whether some of the object's history exists only on disks that are lost.
 fn is_unrecoverable(cluster: &ClusterMap, object: &ObjectRecord, tracker: &ObjectTracker) -> bool {
     let primary_copy = tracker.copies.get(&object.get_primary().id);
-    let lacks_source = primary_copy
-        .is_some_and(|copy| copy.no_progress_pass_count >= MAX_FRUITLESS_PASS_COUNT)
-        && object
-            .replicas
-            .iter()
-            .all(|replica| cluster.is_reachable(replica.target) || cluster.is_lost(replica.target));
+    let lacks_source = primary_copy.is_some_and(|copy| {
+        copy.no_progress_pass_count >= MAX_FRUITLESS_PASS_COUNT || copy.lacks_intact_source
+    }) && object
+        .replicas
+        .iter()
+        .all(|replica| cluster.is_reachable(replica.target) || cluster.is_lost(replica.target));
     is_object_lost(cluster, object) || lacks_source
 }
 
@@ -72,10 +70,18 @@ impl Reconciler {
     pub(super) fn plan_damage_changes(&mut self, step: &mut Step) {
         for object in &step.record.objects {
             let tracker = self.get_tracker(object);
-            if is_unrecoverable(step.cluster, object, tracker) {
-                tracker.damage.add_range(UNREADABLE_OBJECT);
-            }
+            let is_unrecoverable = is_unrecoverable(step.cluster, object, tracker);
             let (damage, recorded) = (&mut tracker.damage, &object.damaged_ranges);
+            if is_unrecoverable && !recorded.contains(&UNREADABLE_OBJECT) {
+                tracing::error!(file = %step.file, object = %object.id, "no replica can complete the primary");
+                if let Some(last) = recorded.get(MAX_DAMAGED_RANGE_COUNT - 1) {
+                    step.change_object(object, ObjectChange::ClearDamage(last.clone()));
+                }
+                step.change_object(object, ObjectChange::AddDamage(UNREADABLE_OBJECT));
+            } else if !is_unrecoverable && !object.is_activated && recorded.contains(&UNREADABLE_OBJECT) {
+                // The primary of the new epoch has yet to try its sources.
+                step.change_object(object, ObjectChange::ClearDamage(UNREADABLE_OBJECT));
+            }
             damage.intact_ranges.retain(|range| recorded.contains(range));
             damage
                 .reported_ranges

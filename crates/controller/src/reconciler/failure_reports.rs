@@ -9,7 +9,7 @@ use stripefs_layout::{BootTime, Epoch, ReplicaId, ServerId, TargetId};
 use stripefs_planning::cluster::{ClusterMap, TICK_INTERVAL};
 use stripefs_planning::failover::{FailoverPlanner, ObjectFailures};
 use stripefs_planning::hash::hash_pair;
-use stripefs_planning::trust::find_domain_conflict;
+use stripefs_planning::trust::{awaits_read_only_lease, awaits_survivor_heartbeat, find_domain_conflict};
 use stripefs_protocol::metadata::{Problem, ProblemReport, RouteFailure};
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::CallError;
@@ -168,6 +168,21 @@ impl Reconciler {
                     object.list_copies().any(|copy| cluster.get_pool(copy.target).space.is_near_limit());
             }
             _ if report.epoch != object.get_epoch() => {}
+            // If the leader reaches all of them, the primary's link is at fault.
+            Problem::SourcesUnreachable => {
+                let replicas =
+                    record.objects.iter().flat_map(ObjectRecord::list_members).map(|member| member.target);
+                let mut targets =
+                    replicas.chain(record.list_live_shards().map(|(_, shard)| shard.location.target));
+                if targets.all(|target| self.controller.cluster.read().is_stable(target)) {
+                    self.add_failure_report(
+                        object,
+                        object.get_primary().id,
+                        FailureKind::PrimaryUnreachable,
+                        now,
+                    )
+                }
+            }
             Problem::NotReady => tracker.configure.is_requested = true,
             Problem::EpochTooOld => tracker.reports.needs_epoch = true,
             Problem::MemberUnreachable(member) => {
@@ -214,6 +229,10 @@ impl Reconciler {
         let mut planner = FailoverPlanner { cluster, record, min_copies, seed, load: None };
         let mut full_objects = BTreeSet::new();
         for object in &record.objects {
+            if awaits_survivor_heartbeat(cluster, object) || awaits_read_only_lease(cluster, object) {
+                step.is_due(step.now + TICK_INTERVAL);
+                continue;
+            }
             let tracker = self.objects.entry(object.id).or_default();
             let failures = ObjectFailures {
                 stored_bytes: self.space.sizes.get_required_bytes(record, object),

@@ -8,7 +8,7 @@ use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::record::freed::FreedObject;
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord, SourceRecord};
-use stripefs_layout::{BootTime, Generation, ObjectId, TargetId};
+use stripefs_layout::{BootTime, Epoch, Generation, ObjectId, TargetId};
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_planning::failover::is_object_lost;
 use stripefs_protocol::backing::{
@@ -34,7 +34,7 @@ const MAX_RECORDED_ENTRY_COUNT: usize = 16_384;
 pub struct FillState {
     is_in_flight: bool,
     backoff: Backoff,
-    /// An object is backed at most once, so it stays finished.
+    /// An object is backed at most once, so it stays finished within an epoch.
     status: FillStatus,
     /// Why the source failed the last call.
     pub source_error: Option<StorageError>,
@@ -52,6 +52,11 @@ impl FillState {
     /// A primary that is unloaded forgets its backing, so a call must soon follow the `Configure` that sent it.
     pub fn record_configuration(&mut self, now: BootTime) {
         self.backoff.next_attempt = self.backoff.next_attempt.min(now + MAX_DELAY_AFTER_CONFIGURE);
+    }
+
+    /// The new history may be from a disk that has lost its last fills.
+    pub fn start_epoch(&mut self) {
+        self.status.is_finished = false;
     }
 
     pub fn forget_failures(&mut self) {
@@ -253,15 +258,16 @@ impl Reconciler {
                 duration: CALL_DURATION,
                 permits_inline: step.now < state.inline_end,
             };
-            let (reply, object) =
-                (step.controller.call_storage(primary.address, Lane::Control, call), object.id);
-            step.calls.push(reply.map(move |result| Event::Fill { object, result }).boxed());
+            let reply = step.controller.call_storage(primary.address, Lane::Control, call);
+            let (object, epoch) = (object.id, object.get_epoch());
+            step.calls.push(reply.map(move |result| Event::Fill { object, epoch, result }).boxed());
         }
     }
 
     pub(super) fn handle_fill_result(
         &mut self,
         object: &ObjectRecord,
+        epoch: Epoch,
         result: CallResult<FillStatus>,
         now: BootTime,
     ) {
@@ -282,7 +288,10 @@ impl Reconciler {
             _ => None,
         };
         match result {
-            Ok(status) => (tracker.fill.status, tracker.fill.backoff) = (status, Backoff::default()),
+            Ok(mut status) => {
+                status.is_finished &= epoch == object.get_epoch();
+                (tracker.fill.status, tracker.fill.backoff) = (status, Backoff::default())
+            }
             Err(error) => {
                 tracing::debug!(%file, object = %object.id, %error, "cannot fill");
                 tracker.fill.backoff.record_failure(now);

@@ -11,7 +11,7 @@ use stripefs_planning::allocation;
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_planning::groups::needs_groups;
 use stripefs_planning::hash::hash_pair;
-use stripefs_protocol::metadata::MetadataError;
+use stripefs_protocol::metadata::{MetadataError, estimate_stored_bytes};
 
 use super::configure::align_to_batch;
 use super::{Reconciler, Step};
@@ -93,7 +93,7 @@ impl Reconciler {
         let mut totals = ObjectTotals { stored_bytes: Some(0), ..ObjectTotals::default() };
         let finishes_seal = record.seal_state == SealState::Sealing && generation == record.generation;
         if finishes_seal {
-            let mut coded_bytes = 0;
+            let (mut coded_bytes, mut written_bytes) = (0, 0);
             for object in record.list_current_objects() {
                 let state = &self.get_tracker(object).configure;
                 let Some((_, status)) = state.status.as_ref().filter(|status| status.0 == generation) else {
@@ -104,7 +104,12 @@ impl Reconciler {
                 let stored_bytes = totals.stored_bytes.filter(|_| state.is_primary_complete);
                 totals.stored_bytes = stored_bytes.map(|bytes| bytes + status.stored_bytes);
                 coded_bytes += status.coded_bytes;
+                written_bytes += status.written_bytes;
             }
+            let (backed_bytes, size) = (record.get_backed_bytes(), record.size.max(totals.size));
+            totals.stored_bytes = totals
+                .stored_bytes
+                .map(|bytes| estimate_stored_bytes(bytes, written_bytes, backed_bytes, size));
             if let Some(time) = totals.modification_time.filter(|time| *time < record.modification_time) {
                 step.changes.push(FileChange::RecordWriteTime { generation, time });
             }

@@ -74,7 +74,7 @@ enum Event {
     RepairSlots(Result<Option<SlotPermit>, Aborted>),
     Sync { shard: ShardId, sync: shard_sync::SyncId, result: CallResult<SyncStatus> },
     Job(MigrationId, Result<Result<(), String>, Aborted>),
-    Fill { object: ObjectId, result: CallResult<FillStatus> },
+    Fill { object: ObjectId, epoch: Epoch, result: CallResult<FillStatus> },
 }
 
 /// Spaces out the attempts of something that fails.
@@ -99,6 +99,7 @@ struct Step<'a> {
     record: &'a FileRecord,
     /// The cluster's last epoch, in the snapshot that `record` is from.
     last_epoch: Epoch,
+    seal_end: Epoch,
     /// `None` while it is paused.
     first_queued_migration: Option<(MigrationId, MigrationIntent)>,
     are_migrations_paused: bool,
@@ -260,9 +261,9 @@ impl Reconciler {
                 Some(id) => MIGRATIONS.get_row(view, id)?.map(|report| (*id, report.intent)),
                 None => None,
             };
-            Ok(Some((record, counters, first_queued)))
+            Ok(Some((record.load_seal_end(view, file)?, record, counters, first_queued)))
         });
-        let (record, counters, first_queued_migration) = snapshot?.ok_or(FileError::StaleHandle)?;
+        let (seal_end, record, counters, first_queued_migration) = snapshot?.ok_or(FileError::StaleHandle)?;
         let now = controller.runtime.get_boot_time();
         self.track_epochs(&record);
         self.shards.track_syncs(&record);
@@ -275,7 +276,8 @@ impl Reconciler {
         let cluster = controller.cluster.read();
         let first_queued_migration = first_queued_migration.filter(|(_, intent)| {
             find_pause(intent, counters.are_migrations_paused).is_none()
-                || (intent.is_urgent_repack() && needs_relocation(&cluster, &record))
+                || (intent.is_urgent_repack()
+                    && (needs_relocation(&cluster, &record) || self.shards.needs_repack()))
         });
         let mut step = Step {
             controller: &controller,
@@ -283,6 +285,7 @@ impl Reconciler {
             file,
             record: &record,
             last_epoch: counters.last_epoch,
+            seal_end,
             first_queued_migration,
             are_migrations_paused: counters.are_migrations_paused,
             has_writers,
@@ -350,6 +353,7 @@ impl Reconciler {
             if std::mem::replace(&mut tracker.epoch, object.get_epoch()) != object.get_epoch() {
                 tracker.configure.start_epoch();
                 tracker.reports.start_epoch();
+                tracker.fill.start_epoch();
                 tracker.copies.values_mut().for_each(catch_up::CopyState::start_epoch);
                 (tracker.is_reconfiguring, tracker.damage.needs_standby) = (false, false);
             }
@@ -389,9 +393,9 @@ impl Reconciler {
                     tracker.damage.record_probe(range, is_intact);
                 }
             }
-            Event::Fill { object, result } => {
+            Event::Fill { object, epoch, result } => {
                 if let Some(object) = record.find_object(object) {
-                    self.handle_fill_result(object, result, now);
+                    self.handle_fill_result(object, epoch, result, now);
                 }
             }
             Event::Sync { shard, sync, result } => {

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::command::shard::ShardChange;
+use stripefs_controller_state::migration::MigrationChange;
+use stripefs_controller_state::record::RepackCause;
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::shard_repairs::{needs_relocation, plan_shard_repairs};
 
@@ -40,6 +42,14 @@ impl Reconciler {
         step.changes.extend(changes.into_iter().map(FileChange::Shards));
         if plan.is_blocked && step.changes.is_empty() {
             self.unblock_repair(step, seed);
+        }
+        if step.changes.is_empty()
+            && self.shards.needs_repack()
+            && !record.has_backing_work()
+            && !step.first_queued_migration.as_ref().is_some_and(|(_, intent)| intent.is_urgent_repack())
+        {
+            tracing::info!(file = %step.file, "repacking a file whose lost bytes are overwritten");
+            step.changes.push(FileChange::Migration(MigrationChange::QueueRepack(RepackCause::Repair)));
         }
     }
 

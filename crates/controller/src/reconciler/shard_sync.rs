@@ -50,6 +50,8 @@ pub struct ShardTracker {
     /// The objects with fragments that no disk supplies now. They are tried again at `retry_time`.
     unreadable_objects: BTreeSet<ObjectId>,
     retry_time: BootTime,
+    /// Whether the last attempt of each of them has found lost bytes.
+    has_lost_bytes: BTreeMap<ObjectId, bool>,
     /// By all syncs of this location.
     pub copied_bytes: u64,
 }
@@ -132,6 +134,14 @@ impl ShardState {
             }
             tracker.has_lost_ranges &= shard.sync.is_some();
         }
+    }
+
+    /// Returns whether syncs cannot end although they have found no lost byte, so that the data needs new codewords.
+    pub fn needs_repack(&self) -> bool {
+        let mut outcomes = self.trackers.values().flat_map(|tracker| {
+            tracker.has_lost_bytes.iter().filter(|(object, _)| !tracker.synced_objects.contains(object))
+        });
+        outcomes.clone().next().is_some() && outcomes.all(|(_, has_lost_bytes)| !has_lost_bytes)
     }
 
     pub fn record_damage(&mut self, shard: ShardId) {
@@ -318,10 +328,16 @@ impl Reconciler {
         for object in status.unavailable_objects.drain(..) {
             self.objects.entry(object).and_modify(|tracker| tracker.configure.is_requested = true);
         }
-        tracker.has_lost_ranges |= !status.lost_ranges.is_empty();
+        tracker.has_lost_ranges |= !status.lost_ranges.is_empty() || !status.undecodable_objects.is_empty();
+        for object in status.undecodable_objects.drain(..) {
+            tracker.unreadable_objects.insert(object);
+            tracker.has_lost_bytes.insert(object, false);
+            tracker.retry_time = now + UNREADABLE_RETRY_INTERVAL;
+        }
         for (object, range) in status.lost_ranges.drain(..) {
             if !tracker.synced_objects.contains(&object) {
                 tracker.unreadable_objects.insert(object);
+                tracker.has_lost_bytes.insert(object, true);
                 tracker.retry_time = now + UNREADABLE_RETRY_INTERVAL;
             }
             self.objects.entry(object).and_modify(|tracker| tracker.damage.add_range(range));

@@ -55,13 +55,21 @@ impl Controller {
             for (&id, target) in &cluster.targets {
                 let referenced_replica_count = TargetCounts::load(view, id)?.referenced_replica_count;
                 if !target.record.is_lost || referenced_replica_count > 0 {
-                    let health = if target.record.is_lost { DiskHealth::Failed } else { target.health };
-                    let has_damage = health != DiskHealth::Failed && target.damage == DamageState::Damaged;
+                    let health = if target.record.is_lost {
+                        DiskHealth::Failed
+                    } else if cluster.is_omitted(id) && !cluster.is_lost(id) {
+                        DiskHealth::Stalled
+                    } else {
+                        target.health
+                    };
+                    let has_damage = health != DiskHealth::Failed
+                        && matches!(target.damage, DamageState::Damaged | DamageState::Unrepairable);
                     let status = TargetStatus {
                         id,
                         health,
                         slow_cause: target.speed.find_slow_cause().filter(|_| cluster.is_reachable(id)),
                         has_damage,
+                        has_repairable_damage: has_damage && target.damage == DamageState::Damaged,
                         usage: target.usage,
                         referenced_replica_count,
                     };

@@ -108,6 +108,6 @@ impl Controller {
         });
         let identity = ObjectIdentity { file, ..ObjectIdentity::default() };
         let reports = problems.map(|problem| ProblemReport { identity, epoch: Epoch::default(), problem });
-        self.report_problems(ReportProblems { reports: reports.collect() })
+        self.report_problems(ReportProblems { padding: Vec::new(), reports: reports.collect() })
     }
 }

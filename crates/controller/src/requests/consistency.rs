@@ -69,16 +69,27 @@ fn find_referring_object(
 }
 
 /// The damaged replicas of the targets that have any. `None` is a target that has not named them.
-pub(crate) struct KnownDamage(BTreeMap<TargetId, Option<BTreeSet<ReplicaId>>>);
+pub(crate) struct KnownDamage(BTreeMap<TargetId, Option<BTreeMap<ReplicaId, DamageState>>>);
 
 impl KnownDamage {
     /// Returns the damaged replicas of each target that has answered.
     pub fn into_confirmed_replicas(self) -> BTreeMap<TargetId, BTreeSet<ReplicaId>> {
-        self.0.into_iter().filter_map(|(target, replicas)| Some((target, replicas?))).collect()
+        self.0
+            .into_iter()
+            .filter_map(|(target, replicas)| Some((target, replicas?.into_keys().collect())))
+            .collect()
     }
 
     pub fn may_include(&self, target: TargetId, replica: ReplicaId) -> bool {
-        self.0.get(&target).is_some_and(|replicas| replicas.as_ref().is_none_or(|ids| ids.contains(&replica)))
+        self.get_state(target, replica) != DamageState::Clean
+    }
+
+    pub fn get_state(&self, target: TargetId, replica: ReplicaId) -> DamageState {
+        match self.0.get(&target) {
+            None => DamageState::Clean,
+            Some(None) => DamageState::Unchecked,
+            Some(Some(states)) => states.get(&replica).copied().unwrap_or(DamageState::Clean),
+        }
     }
 }
 
@@ -103,9 +114,9 @@ impl Controller {
         &self,
         target: TargetId,
         checks_files: bool,
-    ) -> Result<BTreeSet<ReplicaId>, CheckError> {
+    ) -> Result<BTreeMap<ReplicaId, DamageState>, CheckError> {
         if self.cluster.read().is_lost(target) {
-            return Ok(BTreeSet::new());
+            return Ok(BTreeMap::new());
         }
         self.call_target(target, FindDamagedReplicas { target, checks_files }).await
     }
@@ -173,7 +184,7 @@ impl Controller {
         };
         let absent = self.find_absent_replicas(target, keys.iter().map(|key| key.1).collect()).await?;
         let damaged = self.find_damaged_replicas(target, after.is_none()).await?;
-        keys.retain(|(_, replica)| absent.contains(replica) || damaged.contains(replica));
+        keys.retain(|(_, replica)| absent.contains(replica) || damaged.contains_key(replica));
         if !keys.is_empty() {
             self.confirm_leadership().await?;
         }
@@ -216,7 +227,7 @@ impl Controller {
             if repairs && is_missing {
                 let reports =
                     problems.into_iter().map(|problem| ProblemReport { identity, epoch, problem }).collect();
-                self.report_problems(ReportProblems { reports })?;
+                self.report_problems(ReportProblems { padding: Vec::new(), reports })?;
             }
         }
         Ok(CheckedPage { replica_count, inconsistencies, next })

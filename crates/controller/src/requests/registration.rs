@@ -98,12 +98,14 @@ impl Controller {
     pub async fn register_server(&self, request: JoinCluster) -> Result<Registration, MetadataError> {
         check_request(&request)?;
         self.check_disk_evidence(&request).await?;
-        let JoinCluster { server: request, disks, final_counters } = request;
+        let JoinCluster { server: request, disks, final_counters, has_pending_targets } = request;
         self.refuse_clone(&request).await?;
         let list_targets = || request.disks.iter().map(|(identity, _)| self.find_disk(identity));
         let observed_counters =
             list_targets().map(|target| target.map_or(0, |(_, counter)| counter)).collect();
-        self.propose_command(&Command::AdmitServer(AdmitServer {
+        let create_command =
+            if has_pending_targets { Command::AdmitPartialServer } else { Command::AdmitServer };
+        self.propose_command(&create_command(AdmitServer {
             register: Register { request: request.clone(), observed_counters },
             disk_incarnations: disks.into_iter().map(|disk| disk.incarnations).collect(),
             final_counters,

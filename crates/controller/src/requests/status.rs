@@ -105,8 +105,8 @@ impl Controller {
                 self.wait_for_discovery().await;
                 self.read_outage_with_damage(move |outage| {
                     let mut files = Vec::new();
-                    let next = outage.visit_files(after, |file, record| {
-                        files.extend((!outage.list_needed_targets(record).is_empty()).then_some(file))
+                    let next = outage.visit_files(after, |file, _, needed_targets| {
+                        files.extend((!needed_targets.is_empty()).then_some(file))
                     })?;
                     files.truncate(FilePage::MAX_FILE_COUNT);
                     Ok(FilePage { next: files.get(FilePage::MAX_FILE_COUNT - 1).copied().or(next), files })

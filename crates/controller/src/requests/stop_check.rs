@@ -7,14 +7,16 @@ use stripefs_controller_state::record::tables::{FILES, TARGET_REPLICAS};
 use stripefs_controller_state::record::{
     FileRecord, GroupRecord, ObjectRecord, Replica, ShardLocation, ShardRecord,
 };
-use stripefs_layout::{FileId, Placement, ReplicaId, TargetId};
+use stripefs_layout::{Epoch, FileId, Placement, ReplicaId, TargetId};
 use stripefs_planning::availability::{get_shard_state, is_offline, list_live_groups};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::failover::list_unfenced_write_sets;
 use stripefs_planning::object_sizes::ObjectSizes;
 use stripefs_planning::placement::Candidates;
 use stripefs_planning::trust::{awaits_comparison, can_fence_write_set};
-use stripefs_protocol::metadata::{CheckServerStop, MetadataError, ShardState, StopBlocker, StopCheck};
+use stripefs_protocol::metadata::{
+    CheckServerStop, DamageState, MetadataError, ShardState, StopBlocker, StopCheck,
+};
 
 use super::consistency::KnownDamage;
 use crate::Controller;
@@ -52,7 +54,9 @@ impl Controller {
                         && let Some(record) = FILES.get_row(view, &file)?
                     {
                         let min_copies = record.get_min_copy_count(controller.options.min_copies);
-                        let blocker = find_stop_blocker(&cluster, &record, &stopped, &damage, min_copies);
+                        let seal_end = record.load_seal_end(view, file)?;
+                        let blocker =
+                            find_stop_blocker(&cluster, &record, seal_end, &stopped, &damage, min_copies);
                         check.blockers.extend(blocker.map(|blocker| (file, blocker)));
                     }
                 }
@@ -95,6 +99,7 @@ fn can_decode_group(
 fn find_stop_blocker(
     cluster: &ClusterMap,
     record: &FileRecord,
+    seal_end: Epoch,
     stopped: &BTreeSet<TargetId>,
     damage: &KnownDamage,
     min_copies: u8,
@@ -103,8 +108,16 @@ fn find_stop_blocker(
         |replica: &Replica| !stopped.contains(&replica.target) && cluster.is_available(replica.target);
     let can_fail_over = |object: &ObjectRecord| {
         // Bytes that have no intact copy anywhere keep every copy damaged, and no stop makes that worse.
-        let is_intact = |member: &Replica| {
-            !damage.may_include(member.target, member.id) || !object.damaged_ranges.is_empty()
+        let is_intact = |member: &Replica| match damage.get_state(member.target, member.id) {
+            DamageState::Clean => true,
+            // A repair asks only the members.
+            DamageState::Unrepairable => {
+                !object.damaged_ranges.is_empty()
+                    && !object
+                        .list_standbys()
+                        .any(|standby| stopped.contains(&standby.target) && !cluster.is_lost(standby.target))
+            }
+            DamageState::Damaged | DamageState::Unchecked => false,
         };
         let may_be_outdated = |member: &Replica| {
             is_offline(cluster, member.target) && awaits_comparison(cluster, object, member.target)
@@ -114,7 +127,7 @@ fn find_stop_blocker(
             .filter(|member| !may_be_outdated(member))
             .any(|member| survives(member) && cluster.is_complete(object, member) && is_intact(member))
             && list_unfenced_write_sets(cluster, object)
-                .all(|write_set| can_fence_write_set(cluster, record, object, write_set, survives))
+                .all(|write_set| can_fence_write_set(cluster, record, seal_end, object, write_set, survives))
     };
     let mut affected = record
         .objects

@@ -214,6 +214,7 @@ impl Store for DiskStore {
             Change::Apply(record) => Operation::Apply(convert_record(record)),
             Change::Delete => Operation::Delete,
             Change::Label(label) => Operation::Label(label),
+            Change::AddDamagedVersions(versions) => Operation::AddDamagedVersions(versions),
             Change::Shard(change) => Operation::Shard(change),
         };
         let mut data_bytes = 0;
@@ -246,6 +247,8 @@ impl Store for DiskStore {
                 row.stored_bytes,
                 row.owned_bytes,
                 row.coded_bytes,
+                row.written_bytes,
+                &row.damaged_versions,
                 &row.file_label,
             )
         })
@@ -264,7 +267,7 @@ impl Store for DiskStore {
             let attributes = &replica.row.state.committed.attributes;
             let range = clip_read_range(range, attributes);
             let snapshot = replica.snapshot_runs(&engine.index.get_snapshot(), range, usize::MAX);
-            (snapshot, ReadState::new(&replica.row.state))
+            (snapshot, ReadState::new(&replica.row.state, &replica.row.damaged_versions))
         })?;
         let range = snapshot.range.clone();
         let runs: Vec<_> = engine.run_critical_io(|| snapshot.iterate_runs()?.collect())?;

@@ -20,7 +20,10 @@ async fn each_role_sends_only_its_own_requests() {
         let errors = [
             fixture.call_replica(0, role, GetAttributes { file: ROOT }).await.err(),
             fixture.call_replica(0, role, GetStatus).await.err(),
-            fixture.call_replica(0, role, ReportProblems { reports: Vec::new() }).await.err(),
+            fixture
+                .call_replica(0, role, ReportProblems { padding: Vec::new(), reports: Vec::new() })
+                .await
+                .err(),
         ];
         assert_eq!(errors, expected.map(|is_permitted| (!is_permitted).then_some(MetadataError::RoleDenied)));
         fixture.call_replica(0, role, CheckLeader).await.unwrap();

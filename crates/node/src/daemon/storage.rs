@@ -1,5 +1,6 @@
 //! The storage server's process.
 
+mod pending_targets;
 mod target_probe;
 
 use std::path::{Path, PathBuf};
@@ -7,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use stripefs_engine::{DiskOptions, DiskStore, OpenError, Store};
 use stripefs_protocol::Frame;
 use stripefs_protocol::metadata::ListRevokedNames;
@@ -16,6 +17,7 @@ use stripefs_protocol::timing::MEMBERSHIP_POLL_INTERVAL;
 use stripefs_rpc::{Listener, MetadataClient, RevocationFilter, TlsTransport, follow_membership};
 use stripefs_storage::{StorageOptions, StorageServer};
 
+use self::pending_targets::PendingTargets;
 use self::target_probe::count_sharing_targets;
 use super::counter_record::{CounterRecord, delete_unused_records, list_final_counters};
 use super::learned_settings::{load_learned_settings, save_revoked_names};
@@ -35,19 +37,17 @@ const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 ///
 /// The controller repairs the replicas of a target that is left out, and `status` reports it. Any other
 /// error is a mistake of the operator, which must not cost a repair.
-fn open_targets(directories: &[PathBuf], options: DiskOptions) -> Result<Vec<(PathBuf, Arc<DiskStore>)>> {
-    let results: Vec<_> = std::thread::scope(|scope| {
-        let open = |directory| {
-            scope.spawn(move || {
-                DiskStore::open_with_share(directory, options, count_sharing_targets(directories, directory))
-            })
-        };
-        let threads: Vec<_> = directories.iter().map(PathBuf::as_path).map(open).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process")).collect()
+fn open_targets(
+    directories: Vec<PathBuf>,
+    options: DiskOptions,
+    pending: &mut PendingTargets,
+) -> Result<Vec<(PathBuf, Arc<DiskStore>)>> {
+    let results = pending.run_step(directories.clone(), move |directory| {
+        DiskStore::open_with_share(directory, options, count_sharing_targets(&directories, directory))
     });
-    let has_intact_target = results.iter().any(Result::is_ok);
+    let has_intact_target = results.iter().any(|(_, result)| result.is_ok());
     let mut stores: Vec<(PathBuf, Arc<DiskStore>)> = Vec::new();
-    for (directory, result) in directories.iter().zip(results) {
+    for (directory, result) in results {
         match result {
             Err(error @ (OpenError::Corrupt(_) | OpenError::Io(_))) if has_intact_target => {
                 tracing::error!(?directory, %error, "cannot open a target; starting without it");
@@ -57,7 +57,7 @@ fn open_targets(directories: &[PathBuf], options: DiskOptions) -> Result<Vec<(Pa
                     directory.clone(),
                     result.with_context(|| format!("cannot open target {directory:?}"))?,
                 ));
-                restrict_directory(directory)?;
+                restrict_directory(&directory)?;
             }
         }
     }
@@ -66,20 +66,27 @@ fn open_targets(directories: &[PathBuf], options: DiskOptions) -> Result<Vec<(Pa
 
 /// Returns the targets whose disk is mounted, and the others with their cause, unless all are unmounted. A
 /// server whose disk has died then still serves its other disks, and never formats the empty mount point.
-fn partition_targets(configuration: &Configuration) -> Result<(Vec<PathBuf>, Vec<anyhow::Error>)> {
+fn partition_targets(
+    configuration: &Configuration,
+    pending: &mut PendingTargets,
+) -> Result<(Vec<PathBuf>, Vec<anyhow::Error>)> {
     let record = DiskRecord::load(configuration.get_directory())?;
+    let check_existence = move |target: &Path| {
+        record.check_mounted(target).map(|()| match std::fs::metadata(target) {
+            Ok(status) => status.is_dir(),
+            Err(error) => !matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR | libc::EACCES)),
+        })
+    };
     let (mut mounted, mut errors) = (Vec::new(), Vec::new());
-    for target in &configuration.server.targets {
-        if let Err(error) = record.check_mounted(target) {
-            errors.push(anyhow::Error::new(error).context(format!("cannot open target {target:?}")));
-            continue;
+    for (target, result) in pending.run_step(configuration.server.targets.clone(), check_existence) {
+        match result {
+            Ok(true) => mounted.push(target),
+            // Creating it would put the data on the parent's disk when the intended disk is not mounted.
+            Ok(false) => bail!("target {target:?} is not an existing directory"),
+            Err(error) => {
+                errors.push(anyhow::Error::new(error).context(format!("cannot open target {target:?}")))
+            }
         }
-        // Creating it would put the data on the parent's disk when the intended disk is not mounted.
-        let has_failed = std::fs::metadata(target).is_err_and(|error| {
-            !matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR | libc::EACCES))
-        });
-        ensure!(target.is_dir() || has_failed, "target {target:?} is not an existing directory");
-        mounted.push(target.clone());
     }
     if mounted.is_empty() {
         return Err(errors.pop().context("--target or server.targets is missing")?);
@@ -143,7 +150,8 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
     let address = settings.address.as_ref().context("--address or server.address is missing")?;
     let address = resolve_own_address(address, configuration)?;
     configuration.validate_settings()?;
-    let (directories, target_errors) = partition_targets(configuration)?;
+    let mut pending = PendingTargets::new()?;
+    let (directories, target_errors) = partition_targets(configuration, &mut pending)?;
 
     // The allocator turns them off for the whole process, which includes the buffers for direct I/O.
     _ = rustix::thread::disable_transparent_huge_pages(false);
@@ -169,8 +177,13 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 capacity_bytes: settings.capacity_bytes,
                 write_cache_bytes: settings.write_cache_bytes,
             };
-            let opened = runtime.run_blocking(move || open_targets(&directories, disk_options)).await?;
-            let (directories, disks): (Vec<_>, Vec<_>) = opened.into_iter().unzip();
+            let open = move || (open_targets(directories, disk_options, &mut pending), pending);
+            let (opened, pending) = runtime.run_blocking(open).await;
+            for directory in pending.list_directories() {
+                tracing::error!(?directory, "starting without a target until it answers");
+                options.has_pending_targets = true;
+            }
+            let (directories, disks): (Vec<_>, Vec<_>) = opened?.into_iter().unzip();
             disks.iter().for_each(|disk| disk.set_completion_scope(stripefs_storage::batch_completions));
             let disk_ids: Vec<_> = disks.iter().map(|disk| disk.get_identity().disk).collect();
             options.final_counters = list_final_counters(&disk_ids);
@@ -213,9 +226,9 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 configuration.get_directory().into(),
             ));
             runtime.spawn(listener.serve(filter));
-            anyhow::Ok((server, metadata))
+            anyhow::Ok((server, metadata, pending))
         };
-        let Some((server, metadata)) = context.run_until_signal(start).await.transpose()? else {
+        let Some((server, metadata, mut pending)) = context.run_until_signal(start).await.transpose()? else {
             return Ok(());
         };
         let source = server.clone();
@@ -225,10 +238,20 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
         });
         tracing::info!(name, %address, "the storage server is ready");
         context.report_ready()?;
-        if context.run_until_signal(server.wait_for_shutdown()).await.is_some() {
-            bail!(
-                "server {name:?} was removed from the cluster, or another process has registered under its name"
-            );
+        let serve = async {
+            tokio::select! {
+                () = server.wait_for_shutdown() => anyhow!(
+                    "server {name:?} was removed from the cluster, or another process has registered under its name"
+                ),
+                () = pending.wait_for_answers(&server) => {
+                    tracing::info!("restarting with the targets that have answered");
+                    server.report_stop(&metadata).await;
+                    pending.restart_process()
+                }
+            }
+        };
+        if let Some(error) = context.run_until_signal(serve).await {
+            return Err(error);
         }
         server.report_stop(&metadata).await;
         Ok(())

@@ -20,6 +20,7 @@ pub fn create_status(server_count: u32) -> ClusterStatus {
             health: DiskHealth::Healthy,
             slow_cause: None,
             has_damage: false,
+            has_repairable_damage: false,
             usage: TargetUsage { capacity_bytes: 1000, available_bytes: 500, ..Default::default() },
             referenced_replica_count: 0,
         }],

@@ -64,6 +64,11 @@ pub const LINK_FAILURE_TTL_TICKS: u64 = 100;
 #[derive(Clone, Debug)]
 pub struct Server {
     pub record: ServerRecord,
+    /// When this leader learned of `record.registration`.
+    pub registration_tick: u64,
+    /// Set if a process may still run although it was removed, or replaced at another address. No heartbeat of it was
+    /// accepted after this tick.
+    pub superseded_process_tick: Option<u64>,
     /// `None` until this leader hears from the server.
     pub last_heartbeat_tick: Option<u64>,
     /// The last heartbeat that came through a follower, because the server could not reach this leader.
@@ -171,10 +176,21 @@ impl ClusterMap {
                 Some(server) if server.record.registration == record.registration => server.record = record,
                 _ => {
                     self.failed_links.retain(|link, _| link.0 != id && link.1 != id);
+                    let (previous, is_removed) =
+                        (self.servers.get(&id), record.state == ServerState::Removed);
+                    let superseded_process_tick = match previous {
+                        Some(previous) if is_removed || previous.record.address != record.address => {
+                            (!previous.has_stopped).then(|| previous.last_heartbeat_tick.unwrap_or(0))
+                        }
+                        _ => is_removed.then_some(0),
+                    };
                     let server = Server {
+                        superseded_process_tick: superseded_process_tick
+                            .max(previous.and_then(|previous| previous.superseded_process_tick)),
                         is_up: record.state != ServerState::Removed,
                         record,
                         last_heartbeat_tick: (self.tick > 0).then_some(self.tick),
+                        registration_tick: self.tick,
                         last_relay_tick: None,
                         has_stopped: false,
                         leader_delay: LeaderDelay::Rare,
@@ -444,6 +460,11 @@ impl ClusterMap {
         self.get_target(target).record.is_lost || self.get_server(target).record.state == ServerState::Removed
     }
 
+    /// Returns whether the target is lost, or its server has registered while it was still opening it.
+    pub fn is_omitted(&self, target: TargetId) -> bool {
+        self.is_lost(target) || self.get_target(target).is_pending(self.get_server(target))
+    }
+
     /// Returns whether the target remembers all that it did in `epoch`.
     pub fn is_reliable(&self, target: TargetId, epoch: Epoch) -> bool {
         let target = self.get_target(target);
@@ -508,7 +529,11 @@ impl Target {
         }
     }
 
+    fn is_pending(&self, server: &Server) -> bool {
+        self.lineage.runs.last().is_some_and(|run| run.registration < server.record.registration)
+    }
+
     fn is_reachable(&self, server: &Server) -> bool {
-        server.is_up && !self.record.is_lost && self.health != DiskHealth::Failed
+        !self.is_pending(server) && server.is_up && !self.record.is_lost && self.health != DiskHealth::Failed
     }
 }

@@ -107,6 +107,8 @@ pub struct TargetStatus {
     pub slow_cause: Option<SlowCause>,
     /// Some replica has unreadable or corrupt bytes that are not repaired yet.
     pub has_damage: bool,
+    /// Another copy may have some of those bytes.
+    pub has_repairable_damage: bool,
     pub usage: TargetUsage,
     /// Replicas that a layout or a migration references.
     pub referenced_replica_count: u64,

@@ -54,6 +54,8 @@ pub struct JoinCluster {
     /// In the order of `server.disks`.
     pub disks: Vec<DiskEvidence>,
     pub final_counters: Vec<FinalCounter>,
+    /// Some of the omitted targets are still being opened.
+    pub has_pending_targets: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,6 +111,8 @@ pub enum DamageState {
     Clean,
     /// Some replica has unreadable or corrupt bytes that are not repaired yet.
     Damaged,
+    /// The same, but the other members lack all of those bytes too.
+    Unrepairable,
 }
 
 /// How fast a disk, a link or a whole server has recently served its requests.
@@ -209,6 +213,8 @@ pub enum Problem {
     BudgetExhausted,
     /// A fragment of the shard is missing or corrupt. The report's identity has only the file.
     ShardIncomplete(ShardId),
+    /// The primary has waited in vain for the bytes of a read from other servers.
+    SourcesUnreachable,
     /// Beyond the growth budget, an overwrite of coded data has taken more space than it frees.
     Expansion,
 }
@@ -224,6 +230,8 @@ pub struct ProblemReport {
 /// Answered at once; the controller responds with `Configure`. Repeated while a problem lasts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportProblems {
+    /// Has no meaning. It tests whether the sender's link carries large packets.
+    pub padding: Vec<u8>,
     pub reports: Vec<ProblemReport>,
 }
 

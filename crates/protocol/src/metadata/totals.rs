@@ -19,21 +19,31 @@ impl From<&Attributes> for FileTotals {
     }
 }
 
+/// Returns a file's data. Its objects hold `stored_bytes`, of which `written_bytes` are not from fills, and its backing
+/// held `backed_bytes`. Until the fill ends, it is unknown whether a write in a sparse file has replaced data or a hole.
+pub fn estimate_stored_bytes(stored_bytes: u64, written_bytes: u64, backed_bytes: u64, size: u64) -> u64 {
+    backed_bytes.saturating_add(written_bytes).min(size).max(backed_bytes).max(stored_bytes)
+}
+
 impl FileTotals {
     /// Raises the lower bounds of a layout by what all of its objects report.
     ///
     /// Setting the modification time clears those of the objects, so any that they have is of a later write.
     pub fn include_objects<'a>(mut self, stats: impl IntoIterator<Item = &'a StatResponse>) -> Self {
-        let (mut stored_bytes, mut write_time) = (0u64, None);
+        let (mut stored_bytes, mut written_bytes, mut write_time) = (0u64, 0u64, None);
         for stat in stats {
             self.size = self.size.max(stat.attributes.size);
             stored_bytes = stored_bytes.saturating_add(stat.stored_bytes);
+            written_bytes = written_bytes.saturating_add(stat.written_bytes);
             write_time = write_time.max(stat.attributes.modification_time);
         }
         if let Some(time) = write_time {
             (self.modification_time, self.change_time) = (time, self.change_time.max(time));
         }
-        Self { stored_bytes: stored_bytes.max(self.stored_bytes), ..self }
+        Self {
+            stored_bytes: estimate_stored_bytes(stored_bytes, written_bytes, self.stored_bytes, self.size),
+            ..self
+        }
     }
 
     /// A seal after `attributes` were read may have moved a later change time into these totals.

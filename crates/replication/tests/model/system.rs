@@ -105,6 +105,8 @@ impl System {
             groups: Vec::new(),
             is_provisional: false,
             is_history_unsaved: false,
+            max_history_bytes: 0,
+            is_read_only: false,
             saved_history: None,
             is_frozen: false,
             label: Default::default(),

@@ -74,8 +74,26 @@ impl FrozenSource {
         Ok(pieces)
     }
 
-    /// Reads `slices`, which are the live parts of one codeword in ascending order, with one request per fragment.
+    /// Reads `slices`, which are the live parts of one codeword in ascending order.
     async fn read_codeword(
+        &self,
+        id: ObjectId,
+        slices: &[(u64, ReferenceSlice)],
+        priority: CopyPriority,
+    ) -> Result<Pieces, StorageError> {
+        match self.read_span(id, slices, priority).await {
+            // The lost bytes may lie between the slices.
+            Err(StorageError::BackingLost { .. }) if slices.len() > 1 => {
+                Ok(try_join_all(slices.chunks(1).map(|slice| self.read_span(id, slice, priority)))
+                    .await?
+                    .concat())
+            }
+            result => result,
+        }
+    }
+
+    /// Reads `slices` with one request per fragment.
+    async fn read_span(
         &self,
         id: ObjectId,
         slices: &[(u64, ReferenceSlice)],

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
+use stripefs_engine::Change;
 use stripefs_flow::{Credit, Flow, TokenBucket};
 use stripefs_layout::{BootTime, KIB, ReplicaId, Sequence};
 use stripefs_protocol::VersionSet;
@@ -12,7 +13,7 @@ use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::storage::{CatchUp, CatchUpStatus, CopyPriority, Fetch, FetchResponse, StorageError};
 
 use super::VersionBands;
-use super::fetch::{count_data_bytes, fetch_extents, import_extents};
+use super::fetch::{count_data_bytes, create_corrupt_extents, fetch_extents, import_extents};
 use super::obsolete_versions::cover_obsolete_versions;
 use super::ranges::PendingRanges;
 use crate::target::Target;
@@ -31,8 +32,12 @@ struct Cursor {
     source: ReplicaId,
     /// What the source held, and the destination lacked, when the scan started.
     versions: VersionSet,
-    /// The versions of which the source could not supply every byte.
+    /// The versions that the source lacked for some chunk.
     incomplete_versions: VersionSet,
+    /// The versions of which it reported some bytes as corrupt.
+    corrupt_versions: VersionSet,
+    /// The destination has not stored one of those ranges as corrupt.
+    has_unstored_damage: bool,
     /// The part of `versions` that `pending` is for.
     band: VersionSet,
     pending: PendingRanges,
@@ -42,8 +47,17 @@ struct Cursor {
 
 impl Cursor {
     fn new(source: ReplicaId, versions: VersionSet) -> Self {
-        let (incomplete_versions, pending) = Default::default();
-        Self { source, band: versions.clone(), versions, incomplete_versions, pending, later_bands: None }
+        let (incomplete_versions, corrupt_versions, has_unstored_damage, pending) = Default::default();
+        Self {
+            source,
+            band: versions.clone(),
+            versions,
+            incomplete_versions,
+            corrupt_versions,
+            has_unstored_damage,
+            pending,
+            later_bands: None,
+        }
     }
 
     /// Divides the scan into bands of `length` versions up to `last`. No fetch may be running.
@@ -60,7 +74,7 @@ impl Cursor {
         // A source whose disk is rolled back during the scan silently omits the versions that it forgot.
         self.incomplete_versions.insert_set(&self.versions.compute_difference(&response.covered));
         if let Some((sequence, _)) = response.corrupt {
-            self.incomplete_versions.insert_set(&VersionSet::from_sequence(sequence));
+            self.corrupt_versions.insert_set(&VersionSet::from_sequence(sequence));
         }
         if self.pending.is_empty()
             && let Some((bands, ranges)) = &mut self.later_bands
@@ -71,7 +85,12 @@ impl Cursor {
     }
 
     fn get_copied_versions(&self) -> VersionSet {
-        self.versions.compute_difference(&self.incomplete_versions)
+        self.versions.compute_difference(&self.incomplete_versions).compute_difference(&self.corrupt_versions)
+    }
+
+    fn find_damaged_versions(&self) -> Option<VersionSet> {
+        let versions = self.corrupt_versions.compute_difference(&self.incomplete_versions);
+        Some(versions).filter(|versions| !versions.is_empty() && !self.has_unstored_damage)
     }
 }
 
@@ -132,6 +151,8 @@ struct Copier<'a> {
     status: CatchUpStatus,
     /// What the destination stored when the call began.
     initial_stored_bytes: u64,
+    /// To be recorded once the imports are durable.
+    damaged_versions: VersionSet,
     /// The completion of each import.
     unflushed: Vec<BoxFuture<'static, Result<(), StorageError>>>,
 }
@@ -160,6 +181,7 @@ pub(crate) async fn run_catch_up(target: Arc<Target>, call: CatchUp) -> Result<C
         forwarded_bytes: &progress.forwarded_bytes,
         pass,
         status: CatchUpStatus::default(),
+        damaged_versions: VersionSet::default(),
         unflushed: Vec::new(),
     };
     let outcome = copier.continue_pass().await;
@@ -168,7 +190,11 @@ pub(crate) async fn run_catch_up(target: Arc<Target>, call: CatchUp) -> Result<C
     }
     // The cursor is worth keeping only if everything before it is stored.
     copier.wait_for_imports().await?;
-    let Copier { mut pass, status, .. } = copier;
+    let Copier { mut pass, status, damaged_versions, .. } = copier;
+    if !damaged_versions.is_empty() {
+        // The next pass repeats this if it fails.
+        target.store.submit_change(replica, Change::AddDamagedVersions(damaged_versions), Box::new(drop));
+    }
     let (pass_bytes, source_stored_bytes) = (pass.copied_bytes, pass.source_stored_bytes);
     pass.last_use = runtime.get_boot_time();
     *saved_pass = Some(pass).filter(|pass| pass.cursor.is_some() || matches!(outcome, Ok(false)));
@@ -302,12 +328,19 @@ impl Copier<'_> {
         for (range, result) in ranges.into_iter().zip(results) {
             let Ok(mut response) = result.map_err(|cause| error = Some(cause)) else { continue };
             self.check_space(&response)?;
+            // The source reports the lost bytes of these versions as corrupt, unless they are overwritten.
+            response.covered.insert_set(&response.damaged_versions);
             if is_new_source {
                 let cursor = self.create_cursor(source.replica, &response).await?;
                 if is_inquiry && !cursor.versions.is_empty() {
                     response.end = 0;
                 }
                 self.pass.cursor = Some(cursor);
+            }
+            if response.corrupt.is_some() && self.call.stores_damage {
+                self.wait_for_imports().await?;
+                let extents = create_corrupt_extents(self.target, replica, &response).await?;
+                response.extents.extend(extents);
             }
             band_advice =
                 band_advice.or(response.band_length.map(|length| (length, response.committed.last)));
@@ -356,11 +389,14 @@ impl Copier<'_> {
         self.pass.source_stored_bytes = self.pass.source_stored_bytes.max(response.stored_bytes);
         if let Some(cursor) = &mut self.pass.cursor {
             cursor.record_response(start, &response);
+            cursor.has_unstored_damage |= response.corrupt.is_some() && !self.call.stores_damage;
         }
         if let Some((_, range)) = response.corrupt {
             self.pass.record_error(StorageError::DataLost(range));
         }
         let finished = self.pass.cursor.take_if(|cursor| cursor.pending.is_empty());
+        self.damaged_versions
+            .insert_set(&finished.as_ref().and_then(Cursor::find_damaged_versions).unwrap_or_default());
         let versions = finished.map(|cursor| cursor.get_copied_versions()).unwrap_or_default();
         if !response.extents.is_empty() || !versions.is_empty() {
             let import = import_extents(
@@ -400,6 +436,8 @@ mod tests {
                 extents: Vec::new(),
                 end,
                 corrupt: None,
+                is_corrupt_fill: false,
+                damaged_versions: VersionSet::default(),
                 covered: VersionSet::from_prefix(Sequence(last)),
                 last_sequence: Sequence(last),
                 committed: Default::default(),

@@ -1,17 +1,19 @@
 //! One step of a copy: the source reads extents, and the destination imports them.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use stripefs_engine::{Store, StoreError};
 use stripefs_flow::{Credit, Flow};
-use stripefs_layout::{MIB, ReplicaId};
-use stripefs_protocol::VersionSet;
+use stripefs_layout::{MAX_STRIPE_SIZE, MIB, ReplicaId, subtract_ranges};
 use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::{Data, Extent};
 use stripefs_protocol::storage::{CopyPriority, Fetch, FetchResponse, StorageError};
+use stripefs_protocol::{Payload, VersionSet};
 use stripefs_rpc::{CallError, Lane};
 
 use super::VersionIndexes;
+use crate::client_requests::check_range;
 use crate::io_class::Direction;
 use crate::repair::repair_range;
 use crate::target::Target;
@@ -120,7 +122,16 @@ fn read_response(
             Err(error) => return Err(error),
         }
     };
+    let is_corrupt_fill = match &corrupt {
+        Some((sequence, range)) => {
+            let (runs, _) = store.map_range(replica, range.clone(), usize::MAX)?;
+            runs.iter().any(|run| run.sequence == *sequence && run.is_fill)
+        }
+        None => false,
+    };
     Ok(FetchResponse {
+        damaged_versions: info.damaged_versions,
+        is_corrupt_fill,
         extents,
         end,
         corrupt,
@@ -154,6 +165,28 @@ pub(crate) async fn fetch_extents(target: &Target, mut fetch: Fetch) -> Result<F
     let size = count_data_bytes(&response.extents);
     target.node.link.wait_for_transfer(Direction::Receive, flow, size).await;
     Ok(response)
+}
+
+/// Returns extents that mark the corrupt range of `response` as lost, except where `replica` has that version already.
+pub(super) async fn create_corrupt_extents(
+    target: &Target,
+    replica: ReplicaId,
+    response: &FetchResponse,
+) -> Result<Vec<Extent>, StorageError> {
+    let Some((sequence, range)) = response.corrupt.clone() else { return Ok(Vec::new()) };
+    check_range(&range, MAX_STRIPE_SIZE)?;
+    let mapped_range = range.clone();
+    let runs = match target.read_store(move |store| store.map_range(replica, mapped_range, usize::MAX)).await
+    {
+        Ok((runs, _)) => runs,
+        Err(error) => return Err(target.convert_error(error)),
+    };
+    let stored_ranges = runs.into_iter().filter(|run| run.sequence == sequence).map(|run| run.range);
+    let create_extent = |range: Range<u64>| {
+        let data = Payload::new_damaged((range.end - range.start) as usize);
+        Extent { sequence, is_fill: response.is_corrupt_fill, range, data: Some(data.into()) }
+    };
+    Ok(subtract_ranges(range, stored_ranges.collect()).into_iter().map(create_extent).collect())
 }
 
 /// Queues an import, and returns a future that completes when it is durable.

@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
 use stripefs_local::{ClusterOptions, NodeName, ServerOptions};
 
-use crate::fixture::{CommandRunner, TestCluster, assert_contains, wait_until};
+use crate::fixture::{CommandRunner, TestCluster, assert_contains, expect_success, wait_until};
 use crate::workload::{KIB, MIB, assert_content, generate_data};
 
 /// Inverts the first byte of every occurrence of `pattern` on a server's first target. Returns their count.
@@ -138,4 +139,33 @@ fn full_cluster_refuses_writes_and_recovers_after_a_deletion() {
     let content = generate_data(2, 16 * MIB);
     wait_until("the space is free again", || fs::write(cluster.get_path(0, "next"), &content).is_ok());
     assert_content(&cluster.open_file(0, "next"), &content);
+}
+
+/// Makes every `open` of `path` wait until the result is dropped.
+fn block_opens(path: &std::path::Path) -> fs::File {
+    let file = fs::File::open(path).unwrap();
+    // Without an owner, a waiting `open` sends no signal.
+    for (command, argument) in [(libc::F_SETLEASE, libc::F_WRLCK), (libc::F_SETOWN, 0)] {
+        // SAFETY: neither command takes a pointer.
+        wait_until("the lease is set", || unsafe { libc::fcntl(file.as_raw_fd(), command, argument) } == 0);
+    }
+    file
+}
+
+#[test]
+fn server_starts_without_a_hung_target_and_adds_it_once_it_answers() {
+    let cluster = start_cluster(2, ServerOptions { target_count: 2, ..ServerOptions::default() });
+    let expected = cluster.create_striped_file("file", "-c 4 -S 64K", MIB);
+    cluster.run_command("cluster stop storage-0");
+    let lease = block_opens(&cluster.get_data_directory(NodeName::for_storage(0)).join("1/stripefs-target"));
+    let mut start = cluster.build_command("cluster start storage-0");
+    expect_success(start.env("STRIPEFS_TARGET_TIMEOUT_SECONDS", "1").output().unwrap());
+    let count_omitted_targets =
+        || cluster.query_json("status")["servers"][0]["omitted_targets"].as_array().unwrap().len();
+    wait_until("the server has one target", || count_omitted_targets() == 1);
+
+    drop(lease);
+    wait_until("the server has all targets", || count_omitted_targets() == 0);
+    cluster.run_command("wait");
+    assert_content(&cluster.open_file(0, "file"), &expected);
 }

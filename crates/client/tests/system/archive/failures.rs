@@ -114,6 +114,17 @@ async fn a_copy_that_fails_its_verification_stays_until_a_new_one_is_complete() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_release_is_refused_while_removed_servers_still_serve_the_file() {
+    let fixture = Fixture::start().await;
+    fixture.run_action(ArchiveAction::Archive).await.unwrap();
+    let servers = fixture.list_replicas().await.into_iter().map(|(server, _)| server).collect();
+    let request = SetServerState { servers, state: ServerState::Removed };
+    fixture.client.get_administration().call(request).await.unwrap();
+    let error = fixture.run_action(ArchiveAction::Release).await.unwrap_err();
+    assert!(error.contains("still serves the file"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_release_recovers_an_archived_file_whose_servers_are_lost() {
     let fixture = Fixture::start().await;
     fixture.run_action(ArchiveAction::Archive).await.unwrap();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stripefs_client::*;
+use stripefs_engine::MemoryStore;
 use stripefs_protocol::metadata::{ReplicaReport, ServerState, SetServerState};
 
 use crate::fixture::*;
@@ -95,4 +96,64 @@ async fn an_object_is_complete_once_all_of_its_lost_bytes_are_overwritten() {
         );
     }
     assert_eq!(read_runs(&file).await, [(3, 2 * UNIT)]);
+}
+
+/// Returns a file of 8 units whose rebuild has found a corrupt byte in the last, and the server index of that copy.
+async fn rebuild_from_corrupt_copy(cluster: &mut Cluster, client: &Client) -> (std::sync::Arc<File>, usize) {
+    let file = open_striped(client, 1).await;
+    for index in 0..8 {
+        file.write_at(index * UNIT, create_data(1, UNIT)).await.unwrap();
+    }
+    sleep_seconds(1).await;
+    let [corrupt, lost] = get_replicas(client, &file).await;
+    let index = corrupt.server.0 as usize;
+    cluster.disks[index].corrupt_range(corrupt.location.replica, 8 * UNIT - 1..8 * UNIT);
+    cluster.restart_server(lost.server.0 as usize, MemoryStore::new(100)).await;
+    sleep_seconds(20).await;
+    (file, index)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuilt_copy_serves_all_but_the_corrupt_bytes_of_its_source() {
+    let mut cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let (file, mut index) = rebuild_from_corrupt_copy(&mut cluster, &client).await;
+    // The second round reads a copy of the rebuilt copy.
+    for disk_id in [101, 102] {
+        cluster.restart_server(index, MemoryStore::new(disk_id)).await;
+        sleep_seconds(20).await;
+        let intact_length = 8 * UNIT - 1;
+        assert_eq!(
+            file.read_at(0, intact_length as usize).await.map(|data| list_runs(&data)),
+            Ok(vec![(1, intact_length)])
+        );
+        assert_eq!(file.seek_hole(0).await, Ok(Some(8 * UNIT)));
+        assert_lost(&file, intact_length).await;
+        let Ok(StripingReport::File { objects, .. }) = client.get_striping(file.get_id()).await else {
+            panic!("the file has no layout")
+        };
+        index = objects[0].replicas[0].server.0 as usize;
+    }
+    file.write_at(8 * UNIT - 1, create_data(1, 1)).await.unwrap();
+    sleep_seconds(60).await;
+    let status = client.get_administration().get_status().await.unwrap().data;
+    assert_eq!((status.damaged_file_count, status.degraded_object_count), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_a_damaged_object_wait_while_its_restarted_primary_catches_up() {
+    let mut cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let (file, index) = rebuild_from_corrupt_copy(&mut cluster, &client).await;
+    cluster.stop_server(get_address(index as u8 + 1));
+    file.write_at(8 * UNIT, create_data(2, 64 * UNIT)).await.unwrap();
+    let disk = cluster.disks[index].recover_from_crash(0);
+    cluster
+        .restart_server_with(index, disk, |_, options| options.bandwidth_limit = (8 * UNIT).try_into().ok())
+        .await;
+    sleep_seconds(2).await;
+    for _ in 0..20 {
+        assert_eq!(file.read_at(0, 1).await, Ok(create_data(1, 1)));
+        sleep_seconds(1).await;
+    }
 }

@@ -347,3 +347,22 @@ async fn a_slow_read_outlasts_generations_that_truncate_nothing() {
     let (data, ()) = tokio::join!(reader.read_at(0, 8), change_generation);
     assert_eq!((data.unwrap(), read_count.load(Ordering::Relaxed)), (create_data(1, 8), 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn writes_during_a_fill_add_to_the_unfilled_bytes() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 2).await;
+    file.write_at(2 * UNIT, create_data(1, 40 * UNIT)).await.unwrap();
+    let (administration, change) = (client.get_administration(), StripingChange::default());
+    administration.start_conversion(file.get_id(), change, Placement::default(), Some(1)).await.unwrap();
+    sleep_seconds(2).await;
+    // Past the end, into the hole, and over data.
+    for (unit_index, expected_count) in [(42, 42), (0, 44), (10, 44)] {
+        file.write_at(unit_index * UNIT, create_data(2, 2 * UNIT)).await.unwrap();
+        assert_eq!(client.stat_path(ROOT, "/file").await.unwrap().stored_bytes, expected_count * UNIT);
+    }
+    drop(file);
+    sleep_seconds(60).await;
+    assert_eq!(client.stat_path(ROOT, "/file").await.unwrap().stored_bytes, 44 * UNIT);
+}

@@ -128,3 +128,29 @@ async fn corrupt_blocks_at_different_offsets_of_a_codeword_are_all_repaired() {
     };
     wait_until("all fragments are intact", async || setup.cluster.disks.iter().all(is_intact)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_ends_once_the_lost_bytes_of_a_codeword_are_overwritten() {
+    const BLOCK_BYTES: u64 = 4 * KIB;
+    let setup = Setup::start(8).await;
+    let file = setup.create_file(0..6).await;
+    sleep_seconds(5).await;
+    let disk = &setup.cluster.disks[1];
+    for stored in disk.list_replicas(None, usize::MAX).unwrap() {
+        for fragment in disk.list_fragments(stored.replica, None, None, usize::MAX).unwrap_or_default() {
+            disk.corrupt_range(stored.replica, fragment.offsets.start..fragment.offsets.start + 1);
+        }
+    }
+    setup.destroy_servers(&[0]).await;
+    sleep_seconds(30).await;
+    assert_eq!(setup.get_status().await.data.damaged_file_count, 1);
+
+    // The first block of each data fragment.
+    for offset in (0..UNIT_COUNT * UNIT).step_by(UNIT as usize / 4) {
+        file.file.write_at(offset, create_data((offset / UNIT) as u8 + 1, BLOCK_BYTES)).await.unwrap();
+    }
+    file.assert_content().await;
+    setup.wait_until_redundant().await;
+    wait_until("nothing is damaged", async || setup.get_status().await.data.damaged_file_count == 0).await;
+    setup.assert_redundancy(&file, 1..8).await;
+}

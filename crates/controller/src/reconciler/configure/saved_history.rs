@@ -5,12 +5,15 @@ use std::net::SocketAddr;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use stripefs_controller_state::command::Command;
-use stripefs_controller_state::command::saved_history::{find_saved_epoch, load_history, split_history};
+use stripefs_controller_state::command::saved_history::{
+    count_history_bytes, find_saved_epoch, load_history, split_history,
+};
 use stripefs_controller_state::record::{AccessMode, ObjectRecord};
 use stripefs_protocol::storage::{Configure, ObjectStatus, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
 use crate::controller::convert_store_error;
+use crate::history_budget::MAX_SAVED_BYTES;
 use crate::reconciler::{CallResult, Step};
 
 /// Sets the fields of `call` that concern the saved history, and sends it.
@@ -39,15 +42,30 @@ pub(super) fn send_configure(
     let exchange = async move {
         let saved_epoch = saved_epoch.map_err(convert_error)?;
         call.is_history_unsaved = is_provisional && saved_epoch != Some(epoch);
+        // The new history replaces that of an earlier epoch.
+        let mut replaced_bytes = 0;
+        if call.is_history_unsaved {
+            let count = controller.read_state_in_background(move |view, _| count_history_bytes(view, id));
+            replaced_bytes = count.await.map_err(convert_error)?;
+            let free_bytes = controller.history_budget.get_free_bytes(&controller).await;
+            call.max_history_bytes = replaced_bytes + free_bytes.map_err(convert_error)?;
+        }
         if !is_activated && saved_epoch.is_some() {
             let history = controller.read_state_in_background(move |view, _| load_history(view, id, epoch));
             call.saved_history = history.await.map_err(convert_error)?;
         }
         let mut status = controller.call_storage(address, Lane::Control, call.clone()).await?;
         let Some(history) = status.unsaved_history.take() else { return Ok(status) };
+        let added_bytes = history.count_tail_bytes().saturating_sub(replaced_bytes);
+        // The object's reads wait, and make its primary ask again.
+        let Some(reservation) = controller.history_budget.reserve_bytes(added_bytes).await else {
+            tracing::warn!(%file, object = %id, limit = MAX_SAVED_BYTES, "the saved histories are at their limit");
+            return Ok(status);
+        };
         for part in split_history(file, id, &history) {
             controller.propose_command(&Command::SaveHistory(part)).await.map_err(convert_error)?;
         }
+        drop(reservation);
         let call = Configure { is_history_unsaved: false, saved_history: None, ..call };
         controller.call_storage(address, Lane::Control, call).await
     };

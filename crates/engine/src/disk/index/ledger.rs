@@ -72,6 +72,7 @@ fn record_blob_owners(replica: ReplicaId, operation: &Operation<Blob>, usage: &m
         | Operation::Create(_)
         | Operation::Delete
         | Operation::Label(_)
+        | Operation::AddDamagedVersions(_)
         | Operation::Shard(_)
         | Operation::AdvanceCopies { .. } => {}
     }
@@ -133,6 +134,9 @@ impl Ledger {
             (Operation::Label(label), Some(replica)) => {
                 Arc::make_mut(&mut replica.row).file_label.merge_label(label);
             }
+            (Operation::AddDamagedVersions(versions), Some(replica)) => {
+                Arc::make_mut(&mut replica.row).damaged_versions.insert_set(&versions);
+            }
             (Operation::Relocate { source, origin, copy }, Some(replica)) => {
                 replica.relocate_blob(&index, source, origin, copy, &mut changes.usage)?;
             }
@@ -151,7 +155,13 @@ impl Ledger {
                 return Ok(Err(StoreError::MissingReplica(id)));
             }
             (Operation::Create(_), Some(_))
-            | (Operation::Delete | Operation::Label(_) | Operation::Relocate { .. }, None) => {}
+            | (
+                Operation::Delete
+                | Operation::Label(_)
+                | Operation::AddDamagedVersions(_)
+                | Operation::Relocate { .. },
+                None,
+            ) => {}
         }
         totals.stored_bytes -= old_bytes;
         totals.stored_bytes += replica.as_ref().map_or(0, |replica| replica.row.stored_bytes);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::{io, iter, mem};
 
 use serde::{Deserialize, Deserializer, Serialize};
+use stripefs_protocol::VersionSet;
 use stripefs_protocol::history::{Entry, Mutation};
 use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::object::ObjectIdentity;
@@ -32,6 +33,11 @@ pub struct ReplicaRow {
     pub coded_bytes: u64,
     #[serde(deserialize_with = "deserialize_appended_field")]
     pub file_label: FileLabel,
+    /// Omits what a program without this field has stored.
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub written_bytes: u64,
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub damaged_versions: VersionSet,
 }
 
 /// A row of an earlier format version ends before this field.
@@ -102,6 +108,8 @@ impl Replica {
             stored_bytes: 0,
             owned_bytes: 0,
             coded_bytes: 0,
+            written_bytes: 0,
+            damaged_versions: VersionSet::default(),
             file_label: FileLabel::default(),
             state: ReplicaState::new(identity),
         })
@@ -193,7 +201,9 @@ impl Replica {
         let row = Arc::make_mut(&mut self.row);
         let parts = run.select_visible_parts(existing, |old| {
             row.stored_bytes -= old.get_data_length();
-            row.owned_bytes -= old.count_owned_bytes(&row.state.identity.stripe);
+            let owned_bytes = old.count_owned_bytes(&row.state.identity.stripe);
+            row.owned_bytes -= owned_bytes;
+            row.written_bytes = row.written_bytes.saturating_sub(if old.is_fill { 0 } else { owned_bytes });
             row.coded_bytes -= old.count_coded_bytes(&row.state.identity.stripe);
             old.get_bytes().iter().for_each(|blob| usage.release_bytes(blob, old.get_data_length()));
             overwritten.extend(OverwrittenCodeword::from_run(old));
@@ -201,7 +211,9 @@ impl Replica {
         overwritten.extend(OverwrittenCodeword::from_run(&run).filter(|_| parts.is_empty()));
         for part in parts {
             row.stored_bytes += part.get_data_length();
-            row.owned_bytes += part.count_owned_bytes(&row.state.identity.stripe);
+            let owned_bytes = part.count_owned_bytes(&row.state.identity.stripe);
+            row.owned_bytes += owned_bytes;
+            row.written_bytes += if part.is_fill { 0 } else { owned_bytes };
             row.coded_bytes += part.count_coded_bytes(&row.state.identity.stripe);
             row.mapped_end = row.mapped_end.max(part.range.end);
             part.get_bytes().iter().for_each(|blob| usage.retain_bytes(blob, part.get_data_length()));

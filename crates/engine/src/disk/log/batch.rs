@@ -43,6 +43,7 @@ pub enum Operation<D> {
     },
     Shard(ShardChange<D>),
     Label(FileLabel),
+    AddDamagedVersions(stripefs_protocol::VersionSet),
 }
 
 impl<D> Operation<D> {
@@ -55,6 +56,7 @@ impl<D> Operation<D> {
             }
             Self::Delete => Operation::Delete,
             Self::Label(label) => Operation::Label(label),
+            Self::AddDamagedVersions(versions) => Operation::AddDamagedVersions(versions),
             Self::Shard(change) => Operation::Shard(change.map_data(convert)),
             Self::Relocate { source, origin, copy } => Operation::Relocate { source, origin, copy },
             Self::AdvanceCopies { end, allocated_bytes, padding_bytes } => {

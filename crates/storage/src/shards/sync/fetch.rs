@@ -29,6 +29,16 @@ pub(super) struct FragmentFetcher<'a> {
     source_retry_time: Mutex<BootTime>,
 }
 
+fn create_access<'a>(call: &'a SyncShard, fragment: &MissingFragment) -> ShardAccess<'a> {
+    ShardAccess {
+        object: fragment.key.object,
+        groups: std::slice::from_ref(&call.group),
+        capability: None,
+        priority: Some(call.priority),
+        is_overwrite: false,
+    }
+}
+
 impl<'a> FragmentFetcher<'a> {
     pub fn new(node: &'a Node) -> Self {
         Self { node, source_retry_time: Mutex::default() }
@@ -95,14 +105,7 @@ impl<'a> FragmentFetcher<'a> {
     ) -> Result<Payload, ReadError> {
         let MissingFragment { key, reference, .. } = fragment;
         let mut failure = if call.omits_disks { ReadError::Unreadable } else { ReadError::Missing };
-        let groups = std::slice::from_ref(&call.group);
-        let access = ShardAccess {
-            object: key.object,
-            groups,
-            capability: None,
-            priority: Some(call.priority),
-            is_overwrite: false,
-        };
+        let access = create_access(call, fragment);
         for is_copy in [prefers_copy, !prefers_copy] {
             let (result, received_bytes) = if is_copy {
                 (self.copy_fragment(call, fragment).await, fragment.get_size())
@@ -128,6 +131,16 @@ impl<'a> FragmentFetcher<'a> {
             }
         }
         Err(failure)
+    }
+
+    /// Keeps only the slices of `fragment` that are not readable. The damage of its codeword may be in overwritten bytes.
+    pub async fn remove_readable_slices(&self, call: &SyncShard, fragment: &mut MissingFragment) {
+        let access = create_access(call, fragment);
+        for (offset, slice) in std::mem::take(&mut fragment.slices) {
+            if self.node.shard_client.read_slice(access, &slice).await.is_err() {
+                fragment.slices.push((offset, slice));
+            }
+        }
     }
 
     async fn copy_fragment(

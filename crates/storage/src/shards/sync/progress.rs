@@ -55,7 +55,8 @@ pub(super) struct SuspectedLoss {
 pub(super) enum Outcome {
     /// With the file ranges that are lost.
     Synced(Vec<Range<u64>>),
-    /// These file ranges need a disk that is absent or reports damage, so the sources must stay.
+    /// These file ranges need a disk that is absent or reports damage, so the sources must stay. With no range,
+    /// only overwritten bytes do.
     Unreadable(Vec<Range<u64>>),
     ListingFailed,
     /// Some fragments need shards that do not answer.
@@ -208,6 +209,9 @@ impl SyncTable {
                 .synced_objects
                 .extend(matches!(attempt.outcome, Some(Outcome::Synced(_))).then_some(object));
             match attempt.outcome {
+                Some(Outcome::Unreadable(ranges)) if ranges.is_empty() => {
+                    status.undecodable_objects.push(object)
+                }
                 Some(Outcome::Synced(lost_ranges) | Outcome::Unreadable(lost_ranges)) => {
                     status.lost_ranges.extend(lost_ranges.into_iter().map(|range| (object, range)));
                 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use stripefs_coding::ReadError;
 use stripefs_layout::{Generation, ObjectId, merge_ranges};
 use stripefs_protocol::coding::{
-    FragmentKey, ListReferences, Reference, ReferencePage, SHARED_OWNER, SyncShard,
+    FragmentKey, ListReferences, Reference, ReferencePage, ReferenceSlice, SHARED_OWNER, SyncShard,
 };
 use stripefs_protocol::history::Data;
 use stripefs_protocol::storage::{ObjectAccess, StorageError};
@@ -28,8 +28,8 @@ pub(super) struct MissingFragment {
     pub object: ObjectId,
     pub key: FragmentKey,
     pub reference: Arc<Reference>,
-    /// The live parts of its codeword, by file offset.
-    ranges: Vec<Range<u64>>,
+    /// The live parts of its codeword, with their file offsets.
+    pub slices: Vec<(u64, ReferenceSlice)>,
 }
 
 impl MissingFragment {
@@ -129,10 +129,10 @@ impl ObjectScan {
                     object: self.object,
                     key,
                     reference: slice.reference.clone(),
-                    ranges: Vec::new(),
+                    slices: Vec::new(),
                 };
                 let fragment = fenced.entry(key).or_insert_with(create_fragment);
-                fragment.ranges.push(offset..offset.saturating_add(slice.get_length()));
+                fragment.slices.push((offset, slice));
             }
         }
         fenced
@@ -162,7 +162,9 @@ impl ObjectScan {
         let loss = self.loss.get_or_insert(SuspectedLoss { generation, keys: BTreeSet::new() });
         loss.generation = loss.generation.min(generation);
         loss.keys.insert(fragment.key);
-        self.lost_ranges.extend(fragment.ranges);
+        let ranges =
+            fragment.slices.iter().map(|(offset, slice)| *offset..offset.saturating_add(slice.get_length()));
+        self.lost_ranges.extend(ranges);
     }
 
     pub fn has_ended(&self) -> bool {

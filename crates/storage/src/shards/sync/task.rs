@@ -9,6 +9,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use stripefs_coding::ReadError;
 use stripefs_layout::ObjectId;
 use stripefs_protocol::coding::{MAX_LOCATED_KEY_COUNT, SyncShard};
 use tokio::sync::SemaphorePermit;
@@ -122,7 +123,7 @@ impl Batch<'_> {
     }
 
     async fn run_transfer(&self, transfer: Transfer<'_>) {
-        let Transfer { fragment, call, prefers_copy, _window } = transfer;
+        let Transfer { mut fragment, call, prefers_copy, _window } = transfer;
         let (object, key) = (fragment.object, fragment.key);
         match self.fetcher.fetch_fragment(&call, &fragment, prefers_copy).await {
             Ok(data) => {
@@ -131,6 +132,9 @@ impl Batch<'_> {
                 }
             }
             Err(error) => {
+                if error == ReadError::Unreadable {
+                    self.fetcher.remove_readable_slices(&call, &mut fragment).await;
+                }
                 let record_error = |scan: &mut ObjectScan| {
                     scan.record_fetch_error(fragment, error, call.capability.generation)
                 };

@@ -41,9 +41,10 @@ fn describe_missing_node(status: &ClusterStatus) -> Option<String> {
     let domains = list_health_checks(status).into_iter().find(|check| check.code == TOO_FEW_FAILURE_DOMAINS);
     // Bytes without an intact copy are never repaired, so waiting for them would not end.
     let is_repairing = |server: &&ServerStatus| {
-        status.data.damaged_files.is_empty()
-            && server.is_up
-            && server.targets.iter().any(|target| target.has_damage)
+        server.is_up
+            && server.targets.iter().any(|target| {
+                target.has_repairable_damage || (target.has_damage && status.data.damaged_files.is_empty())
+            })
     };
     let repairing = status.servers.iter().find(is_repairing);
     let repairing =
