@@ -13,6 +13,7 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::replica::Replica;
+use super::stalled_followers::StalledFollowers;
 use super::{BATCH_SIZE, CommandBatch, LeaderId, Metrics, NodeId, Raft};
 
 /// A leader resigns when no quorum has answered a heartbeat for this long. By then the followers have
@@ -43,6 +44,7 @@ pub(super) struct Leadership {
     pub(super) confirmations: mpsc::UnboundedSender<oneshot::Sender<u64>>,
     /// Held while a membership change is planned and committed.
     pub(super) membership_lock: Mutex<()>,
+    pub(super) stalled_followers: parking_lot::Mutex<StalledFollowers>,
 }
 
 pub(super) fn get_own_leader_id(metrics: &Metrics) -> Option<LeaderId> {
@@ -63,7 +65,7 @@ fn has_follower_quorum(metrics: &Metrics) -> bool {
 }
 
 /// Returns the number of the leader's entries that `node_id` has flushed.
-fn count_matched_entries(metrics: &Metrics, node_id: NodeId) -> Option<u64> {
+pub(super) fn count_matched_entries(metrics: &Metrics, node_id: NodeId) -> Option<u64> {
     let log_id = metrics.replication.as_ref()?.get(&node_id).and_then(|log_id| *log_id);
     Some(log_id.map_or(0, |log_id| log_id.index + 1))
 }
@@ -145,6 +147,9 @@ impl Replica {
                 if *self.node.resigned_leader_id.lock() >= Some(leader_id) {
                     return "a restarted replica fenced it";
                 }
+                if let Some(leadership) = &*self.leadership.borrow() {
+                    leadership.stalled_followers.lock().record_progress(&metrics);
+                }
                 let is_sole_voter = metrics.membership_config.voter_ids().eq([metrics.id]);
                 let has_quorum = match metrics.last_quorum_acked {
                     Some(time) if self.leadership.borrow().is_some() => time.elapsed() < QUORUM_TIMEOUT,
@@ -182,8 +187,13 @@ impl Replica {
         let term = progress.leader_count;
         let (proposals, proposal_receiver) = mpsc::channel(MAX_QUEUED_PROPOSAL_COUNT);
         let (confirmations, confirmation_receiver) = mpsc::unbounded_channel();
-        let leadership =
-            Arc::new(Leadership { term, proposals, confirmations, membership_lock: Mutex::default() });
+        let leadership = Arc::new(Leadership {
+            term,
+            proposals,
+            confirmations,
+            membership_lock: Mutex::default(),
+            stalled_followers: Default::default(),
+        });
         self.leadership.send_replace(Some(leadership.clone()));
         tracing::info!(%leader_id, term, "this metadata replica leads");
         tokio::select! {

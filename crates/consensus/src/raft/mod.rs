@@ -15,6 +15,7 @@ mod probe;
 mod reachability;
 mod replica;
 mod service;
+mod stalled_followers;
 mod state;
 mod store;
 mod types;

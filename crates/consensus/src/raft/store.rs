@@ -209,12 +209,16 @@ impl ReplicatedStore for RaftStore {
     fn list_replicas(&self) -> Vec<MetadataReplicaStatus> {
         let metrics = self.0.raft.get().map(|raft| raft.metrics().borrow_watched().clone());
         let membership = self.0.node.storage.get_membership();
+        let leadership = self.0.leadership.borrow().clone();
+        let is_stalled =
+            |id| leadership.as_ref().is_some_and(|term| term.stalled_followers.lock().is_stalled(id));
         let create_status = |(&id, &address)| MetadataReplicaStatus {
             id: MetadataNodeId(id),
             address,
             is_leader: metrics.as_ref().is_some_and(|metrics| metrics.current_leader == Some(id)),
             is_voter: membership.voter_ids().any(|voter| voter == id),
-            is_reachable: metrics.as_ref().is_some_and(|metrics| is_reachable(metrics, id)),
+            is_reachable: metrics.as_ref().is_some_and(|metrics| is_reachable(metrics, id))
+                && !is_stalled(id),
             lag: metrics.as_ref().map_or(0, |metrics| get_lag(metrics, id)),
         };
         membership.nodes().map(create_status).collect()

@@ -247,3 +247,19 @@ async fn a_transfer_succeeds_although_only_the_leader_has_the_last_entry() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_that_flushes_no_entry_is_listed_as_down() {
+    let cluster = Cluster::start(3).await;
+    let [leader, stalled, follower] = cluster.wait_for_roles().await;
+    let find_status = |is_expected_up| {
+        let store = cluster.stores.values().find(|store| store.get_leader_term().is_ok())?;
+        (store.list_replicas()[stalled].is_reachable == is_expected_up).then_some(())
+    };
+    wait_until("the follower is up", || find_status(true)).await;
+    cluster.network.lock().blocked_data.extend([(leader, stalled), (follower, stalled)]);
+    cluster.commit_command("key=x").await;
+    wait_until("the follower is down", || find_status(false)).await;
+    cluster.heal_network();
+    wait_until("the follower is up again", || find_status(true)).await;
+}
