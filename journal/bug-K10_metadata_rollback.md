@@ -6,8 +6,10 @@
 
 **Cause.** Only the replicas store a name. The storage servers witness the metadata's position with their next heartbeat, up to a second later.
 
-**Fix.** None. The change cannot be kept, because all of its copies are destroyed. It could be noticed only if every reply waited until enough storage servers had flushed its position: more than half, since a new leader starts with half of them. Each metadata change would then wait for those disks and stop with them, and the result would be a suspended cluster without the change.
+**Fix.** None is possible within the replicas. After the rollback, every disk of the cluster is in a state that it also has after a power loss just before the `mkdir`. The cluster must start from that state unaided and without the directory, so it does the same here.
 
-**Test.** None.
+Only a copy of the change, or of its position, on other disks would tell the two apart. Each reply would have to wait until more than half of the storage servers had flushed it, since a new leader starts with half of them. With 400 servers that is 201 flushes in each round of changes, behind their data queues. A position would only turn the loss into a suspended cluster that still lacks the change. That was not built.
+
+**Test.** The case `short_metadata_rollback_loses_names`.
 
 **Cost.** None.

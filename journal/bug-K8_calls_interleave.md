@@ -7,3 +7,7 @@
 **Cause.** The kernel splits a call into requests (`fuse_direct_io` in `fs/fuse/file.c`), which name neither their call nor its length. Each stripe unit of a request then commits at its own server.
 
 **Why it stays.** Across requests, the mount cannot tell when a call ends, so it could not release a lock on its range. Within a request, atomicity needs a commit across objects that all readers honour, which is a new protocol. It was not built. `fcntl` locks give programs that atomicity.
+
+**Attempt for the size.** The size is the maximum of answers that the objects give at different times. Two rounds with the same maximum prove that the file had it, so a version repeated the query until two agreed. Beside eight extending writers in the in-memory cluster, the slowest query rose from 5 ms to 19.7 s, which was the end of the writes. It was dropped. To end in bounded time, `stat` would have to stop the writers.
+
+**Test.** The case `overlapping_writes_interleave`.

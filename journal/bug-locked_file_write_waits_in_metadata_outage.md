@@ -10,7 +10,7 @@
 
 A client cannot tell a lost majority from its own partition, in which another client gets the lock after 36 s. A write after its lease could overwrite that holder's.
 
-While a file is sealed, the leader answers `stat` alone and other clients cache its data, so a write that bypassed the leader would make both stale. Unsealing at each `open` for writing would avoid the wait. It would also make an archived file dirty, and start the restore of a released one, without any write.
+While a file is sealed, the leader answers `stat` alone and other clients cache its data, so a write that bypassed the leader would make both stale. Unsealing at each `open` for writing would avoid the wait, and was built. It made an archived file dirty without any write, so that `release` refused it (`a_client_with_the_layout_from_before_a_release_sees_later_writes`), and `touch` would have done the same. It was dropped.
 
 **Test.** None.
 
