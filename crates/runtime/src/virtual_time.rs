@@ -15,11 +15,22 @@ pub struct VirtualEnvironment {
     start: Instant,
     skipped_seconds: AtomicU64,
     random_state: AtomicU64,
+    blocking_delay_milliseconds: AtomicU64,
 }
 
 impl VirtualEnvironment {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { start: Instant::now(), skipped_seconds: 0.into(), random_state: 1.into() })
+        Arc::new(Self {
+            start: Instant::now(),
+            skipped_seconds: 0.into(),
+            random_state: 1.into(),
+            blocking_delay_milliseconds: 0.into(),
+        })
+    }
+
+    /// Delays the start of all later blocking work, as a busy thread pool does.
+    pub fn set_blocking_delay(&self, delay: Duration) {
+        self.blocking_delay_milliseconds.store(delay.as_millis() as u64, Relaxed);
     }
 
     /// Advances the boot clock without running any task, as a stopped process sees it.
@@ -51,6 +62,12 @@ impl Environment for VirtualEnvironment {
     }
 
     fn spawn_blocking(&self, task: Box<dyn FnOnce() + Send>) {
-        tokio::spawn(async { task() });
+        let delay = Duration::from_millis(self.blocking_delay_milliseconds.load(Relaxed));
+        tokio::spawn(async move {
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
+            task()
+        });
     }
 }

@@ -180,18 +180,20 @@ impl Leader {
         let get_owner = |lock: &FileLock| (lock.session, lock.owner);
         let full_search = self.full_deadlock_search.try_lock();
         let limit = if full_search.is_ok() { usize::MAX } else { MAX_SEARCHED_CONFLICT_COUNT };
+        // The search uses one state, and only the waits that began before it. A later wait has its own search.
+        let last_number = self.lock_waiters.lock().get_last_number();
+        let view = self.store.get_view();
         let mut visited_owners = BTreeSet::new();
         let mut awaited_locks = vec![(request.file, request.lock.clone())];
         for _ in 0..MAX_DEADLOCK_SEARCH_LENGTH {
             let Some((file, lock)) = awaited_locks.pop() else { break };
-            for held in
-                self.read_applied_state(move |view| Ok(list_conflicts(view, file, &lock, limit)?)).await?
-            {
+            let view = view.clone();
+            for held in self.runtime.run_blocking(move || list_conflicts(&*view, file, &lock, limit)).await? {
                 if get_owner(&held) == get_owner(&request.lock) {
                     return Ok(true);
                 }
                 if visited_owners.insert(get_owner(&held)) {
-                    awaited_locks.extend(self.lock_waiters.lock().list_awaited_locks(&held));
+                    awaited_locks.extend(self.lock_waiters.lock().list_awaited_locks(&held, last_number));
                 }
             }
         }

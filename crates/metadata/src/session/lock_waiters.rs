@@ -125,10 +125,14 @@ impl LockWaiters {
         }
     }
 
-    /// Returns the `fcntl` locks for which the owner of `held` waits.
-    pub fn list_awaited_locks(&self, held: &FileLock) -> Vec<(FileId, FileLock)> {
+    pub fn get_last_number(&self) -> u64 {
+        self.last_number
+    }
+
+    /// Returns the `fcntl` locks for which the owner of `held` waits, with a waiter's number of at most `last_number`.
+    pub fn list_awaited_locks(&self, held: &FileLock, last_number: u64) -> Vec<(FileId, FileLock)> {
         self.list_owner_waiters(held.session, held.owner)
-            .filter(|(_, waiter)| waiter.state == WaiterState::Waiting)
+            .filter(|((_, number), waiter)| *number <= last_number && waiter.state == WaiterState::Waiting)
             .filter(|(_, waiter)| waiter.lock.family == LockFamily::Fcntl)
             .map(|((file, _), waiter)| (file, waiter.lock.clone()))
             .collect()

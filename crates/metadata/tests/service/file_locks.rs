@@ -105,6 +105,29 @@ async fn the_request_that_closes_a_cycle_fails_with_deadlock() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn waits_that_never_form_a_cycle_at_one_time_are_no_deadlock() {
+    let fixture = Fixture::start();
+    let sessions = [&open_sessions(&fixture).await[..], &[fixture.open_session(4).await]].concat();
+    let build_byte_lock = |index: usize, offset| build_lock(sessions[index], Exclusive, offset..offset + 1);
+    for index in 0..3 {
+        set_lock(&fixture, build_byte_lock(index, index as u64)).await.unwrap();
+    }
+    let _second_result = wait_for_lock(&fixture, build_byte_lock(1, 2));
+    sleep(SECOND / 100).await;
+    fixture.environment.set_blocking_delay(SECOND / 10);
+    let first_result = wait_for_lock(&fixture, build_byte_lock(0, 1));
+    // After the first step of the search, byte 1 passes to a session that waits for nothing.
+    sleep(SECOND * 15 / 100).await;
+    let _unlock_result = set_lock(&fixture, build_lock(sessions[1], Unlock, 1..2));
+    sleep(SECOND / 100).await;
+    let lock_result = set_lock(&fixture, build_byte_lock(3, 1));
+    sleep(SECOND / 100).await;
+    assert_refused(wait_for_lock(&fixture, build_byte_lock(2, 0)).await, FileError::WouldBlock);
+    lock_result.await.unwrap();
+    assert_refused(first_result.await, FileError::WouldBlock);
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_flock_readers_can_both_upgrade() {
     let fixture = Fixture::start();
     let [first, second, _] = open_sessions(&fixture).await;

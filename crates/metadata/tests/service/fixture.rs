@@ -52,7 +52,7 @@ pub fn assert_refused<T: std::fmt::Debug>(result: Result<T>, expected: FileError
 
 pub struct Fixture {
     pub cluster: Arc<MemoryCluster>,
-    environment: Arc<VirtualEnvironment>,
+    pub environment: Arc<VirtualEnvironment>,
     services: Vec<Arc<MetadataService>>,
     last_number: AtomicU64,
 }
