@@ -54,8 +54,6 @@ pub(crate) struct FileRecord {
     pub(crate) flags: i32,
     /// The thread and the user to whose job the handle's I/O is attributed.
     pub(crate) opener: (u32, u32),
-    /// The ID of the process that has opened a writable handle.
-    pub(crate) process_id: Option<u32>,
 }
 
 impl Persistent for FileRecord {

@@ -12,7 +12,7 @@ use stripefs_handover::Record;
 use stripefs_protocol::page_lease::WHOLE_FILE;
 use tokio::runtime::Handle;
 
-use super::{FileSystem, Result, TransferHistory};
+use super::{FileSystem, Result};
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::handles::{FileRecord, OpenFile};
 use crate::inspection::Thread;
@@ -170,9 +170,8 @@ impl FileSystem {
         _ = self.release(handle);
         let (client_handle, opener) =
             (file.get_handle_number().map_err(to_errno)?, (caller.thread_id, caller.uid));
-        let process_id =
-            is_writable(flags).then(|| Some(caller.get_thread().find_main_thread()?.0)).flatten();
-        let value = FileRecord { handle: handle.0, client_handle, flags: flags.0, opener, process_id };
+        is_writable(flags).then(|| Some(caller.get_thread().find_main_thread()?.0)).flatten();
+        let value = FileRecord { handle: handle.0, client_handle, flags: flags.0, opener };
         self.register_file(file, self.store.insert(&value), &value);
         Ok(handle)
     }
@@ -196,7 +195,7 @@ impl FileSystem {
             inode,
             access_mode,
             usage,
-            transfers: TransferHistory::new(value.process_id.map(Thread)),
+            transfers: Default::default(),
             aborted_write: Default::default(),
             position,
         };

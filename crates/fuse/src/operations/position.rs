@@ -28,8 +28,6 @@ struct State {
     inspected_end: u64,
     /// The ID of each recent caller, and the main thread of its process.
     threads: Vec<(u32, Option<Thread>)>,
-    /// The main thread of the process that has opened a writable handle.
-    opener: Option<Thread>,
     /// Inspecting each of those would scan the caller's descriptors.
     has_asynchronous_requests: bool,
     /// The descriptor that the latest `io_uring` entry has named.
@@ -79,10 +77,6 @@ impl State {
 }
 
 impl TransferHistory {
-    pub(super) fn new(opener: Option<Thread>) -> Self {
-        Self(Mutex::new(State { opener, ..State::default() }))
-    }
-
     /// With `O_DIRECT`, `io_uring` sends a write from the submitting thread, between that thread's plain calls.
     fn find_suspicion(&self, thread: Thread, offset: u64, is_direct_write: bool) -> Option<Suspicion> {
         let state = self.0.lock();
@@ -103,7 +97,15 @@ impl TransferHistory {
     /// Returns the main thread of the process of `thread`.
     fn find_main_thread(&self, thread: Thread) -> Option<Thread> {
         let known_thread = self.0.lock().threads.iter().find(|(id, _)| *id == thread.0).copied();
-        known_thread.map_or_else(|| thread.find_main_thread(), |(_, main_thread)| main_thread)
+        match known_thread {
+            // Another process has got the thread's ID.
+            Some((_, Some(main_thread))) if main_thread.is_reaped() && !thread.is_reaped() => {
+                self.0.lock().threads.retain(|(id, _)| *id != thread.0);
+                thread.find_main_thread()
+            }
+            Some((_, main_thread)) => main_thread,
+            None => thread.find_main_thread(),
+        }
     }
 
     /// Must follow the inspection, so that the thread's concurrent requests are inspected too.
@@ -259,14 +261,9 @@ impl FileSystem {
     ) -> Result<Location> {
         let thread = caller.get_thread();
         let mut location = Location { offset: transfer.offset, is_inspected: false, advance: None };
-        let suspicion = open_file.transfers.find_suspicion(thread, transfer.offset, is_direct_write);
         let main_thread = open_file.transfers.find_main_thread(thread);
-        // A request names only its thread, which may be gone before the mount reads it.
-        let find_opener = || {
-            let opener = open_file.transfers.0.lock().opener;
-            opener.filter(|_| transfer.direction == Direction::Write && thread.has_exited())
-        };
-        if let Some(main_thread) = main_thread.or_else(find_opener) {
+        let suspicion = open_file.transfers.find_suspicion(thread, transfer.offset, is_direct_write);
+        if let Some(main_thread) = main_thread {
             caller.set_process(main_thread);
         }
         if caller.is_orphaned_write() {
@@ -362,6 +359,14 @@ impl RefusalLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reused_thread_id_belongs_to_its_new_process() {
+        let (history, thread) = (TransferHistory::default(), Thread(std::process::id()));
+        // No process has an ID above 2^22.
+        history.record_thread(thread, Some(Thread(1 << 23)));
+        assert_eq!(history.find_main_thread(thread).unwrap().0, thread.0);
+    }
 
     #[test]
     fn new_threads_and_repetitions_are_inspected() {

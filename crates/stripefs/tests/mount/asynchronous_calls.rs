@@ -145,13 +145,14 @@ fn ring_requests_on_a_soft_mount_fail_with_an_errno_that_the_kernel_does_not_ret
     assert_eq!(threads.map(|thread| thread.join().unwrap()), [libc::ETIMEDOUT; 2]);
 }
 
-/// Submits `count` Linux AIO reads of the first byte from a thread that exits at once if `exits`. Returns their results.
-fn read_in_batch(file: &File, count: usize, exits: bool) -> Vec<i64> {
+/// Submits `count` Linux AIO reads or writes of the first byte from a thread that exits at once if `exits`. Returns their results.
+fn run_aio_batch(file: &File, is_write: bool, count: usize, exits: bool) -> Vec<i64> {
     let (mut context, mut byte, mut events) = (0usize, 0u8, vec![[0i64; 4]; count]);
     // SAFETY: `iocb` is plain data, all pointers outlive the context, and each event has the layout of `io_event`.
     unsafe {
         let mut request: libc::iocb = std::mem::zeroed();
         request.aio_fildes = std::os::fd::AsRawFd::as_raw_fd(file) as u32;
+        request.aio_lio_opcode = is_write.into();
         (request.aio_buf, request.aio_nbytes) = (&raw mut byte as u64, 1);
         let requests = vec![&raw mut request as usize; count];
         assert_eq!(libc::syscall(libc::SYS_io_setup, count, &raw mut context), 0);
@@ -178,8 +179,27 @@ fn requests_of_a_thread_that_has_exited_succeed() {
     let file = open_file(&directory.get_path(0, "file"));
     file.write_all_at(b"data", 0).unwrap();
     for _ in 0..10 {
-        assert_eq!(read_in_batch(&file, 64, true), [1; 64]);
+        assert_eq!(run_aio_batch(&file, false, 64, true), [1; 64]);
     }
+}
+
+#[test]
+fn writes_of_exited_threads_outlive_the_opener() {
+    const DESCRIPTOR: i32 = 900;
+    run_with_mounts(1, "defaults", |cluster| {
+        fs::write(cluster.get_path(0, "file"), "data").unwrap();
+        let opener = ChildProcess::start_blocked(libc::SYS_clock_nanosleep, || {
+            let file = open_with_flags(&cluster.get_path(0, "file"), libc::O_WRONLY | libc::O_DIRECT);
+            // SAFETY: the child uses no other descriptor.
+            unsafe { libc::dup2(file.as_raw_fd(), DESCRIPTOR) };
+            std::thread::sleep(std::time::Duration::MAX);
+        });
+        let file = opener.copy_descriptor(DESCRIPTOR);
+        opener.kill_and_wait();
+        for _ in 0..30 {
+            assert_eq!(run_aio_batch(&file, true, 1, true), [1]);
+        }
+    });
 }
 
 #[test]
@@ -190,7 +210,7 @@ fn concurrent_requests_of_a_thread_with_many_descriptors_occupy_few_threads_of_t
         let _descriptors = Vec::from_iter((0..900).map(|_| File::open("/dev/null").unwrap()));
         let threads = format!("/proc/{}/task", cluster.get_worker_id(crate::workers::MOUNT).unwrap());
         let initial_count = fs::read_dir(&threads).unwrap().count();
-        assert_eq!(read_in_batch(&file, 512, false), [1; 512]);
+        assert_eq!(run_aio_batch(&file, false, 512, false), [1; 512]);
         // An idle blocking thread exits after 10 s.
         let count = fs::read_dir(&threads).unwrap().count();
         assert!(count < initial_count + 16, "the mount's thread count rose from {initial_count} to {count}");

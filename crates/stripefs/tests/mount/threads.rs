@@ -89,6 +89,12 @@ impl ChildProcess {
         wait_until("the child sleeps in its system call", || get_wait_reason(id, system_call).is_some());
     }
 
+    pub fn copy_descriptor(&self, descriptor: i32) -> std::fs::File {
+        use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+        let process = pidfd_open(self.0.unwrap(), PidfdFlags::empty()).unwrap();
+        pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty()).unwrap().into()
+    }
+
     pub fn kill_and_wait(mut self) {
         let id = self.0.take().unwrap();
         rustix::process::kill_process(id, rustix::process::Signal::KILL).unwrap();
