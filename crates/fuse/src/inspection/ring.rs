@@ -67,6 +67,8 @@ pub(crate) struct RingScan {
     pub(crate) entries: Vec<RingEntry>,
     /// Some entry for the same file has an explicit offset.
     pub(crate) has_explicit_offsets: bool,
+    /// There are rings, and each still has all entries that were submitted.
+    pub(crate) is_complete: bool,
     /// Some entry truncates the file to the request's offset.
     pub(super) has_truncate: bool,
 }
@@ -197,6 +199,7 @@ pub(super) fn scan_rings(thread: Thread, ring_descriptors: &[i32], transfer: Tra
     let mut has_file = |descriptor| {
         *descriptor_matches.entry(descriptor).or_insert_with(|| thread.has_descriptor(descriptor, transfer))
     };
+    scan.is_complete = !ring_descriptors.is_empty();
     for &descriptor in ring_descriptors {
         // The process may have closed the ring, and mapping a file of this mount would send a request.
         let ring = match copy_descriptor(thread, descriptor) {
@@ -207,6 +210,7 @@ pub(super) fn scan_rings(thread: Thread, ring_descriptors: &[i32], transfer: Tra
         let header = RingMapping::new(&ring, 0, rustix::param::page_size())?;
         let [tail, entry_count] = (*FIELD_OFFSETS)?.map(|offset| header.read_value::<u32>(offset));
         (1..=MAX_ENTRY_COUNT).contains(&entry_count).then_some(())?;
+        scan.is_complete &= tail <= entry_count;
         let slots = RingMapping::new(&ring, ENTRIES_OFFSET, entry_count as usize * size_of::<RawEntry>())?;
         let ring = rustix::fs::fstat(&ring).ok()?.st_ino;
         for sequence in (1..=entry_count).map(|age| tail.wrapping_sub(age)) {

@@ -38,8 +38,8 @@ struct State {
     /// The offset of an `io_uring` request whose entry was unreadable. If that had the offset -1, the position
     /// should no longer be here.
     unverified_position: Option<u64>,
-    /// The same for the latest read and the latest write that more likely had an explicit offset.
-    assumed_offsets: [Option<u64>; 2],
+    /// The same for the latest write that more likely had an explicit offset.
+    assumed_offset: Option<u64>,
 }
 
 /// Selects the requests of one handle whose caller is inspected, which takes as long as a cached read.
@@ -85,7 +85,7 @@ impl TransferHistory {
             return Some(Suspicion::Repetition { was_inspected: offset < state.inspected_end });
         }
         let is_unverified = state.unverified_position.is_some() && !state.has_used_explicit_offsets
-            || state.assumed_offsets.contains(&Some(offset))
+            || state.assumed_offset == Some(offset)
             || is_direct_write && !state.has_asynchronous_requests;
         let (is_suspect, descriptor) =
             (is_new_thread || state.has_used_position || is_unverified, state.ring_descriptor);
@@ -188,6 +188,8 @@ impl OpenFile {
                     }
                     if let Some(uses_position) = thread.find_position_use(transfer).await {
                         return if uses_position { OffsetSource::Position } else { OffsetSource::Explicit };
+                    } else if rings.is_complete {
+                        return OffsetSource::Explicit;
                     }
                 }
                 Ok(None) => {}
@@ -276,12 +278,13 @@ impl FileSystem {
             !matches!(source, OffsetSource::UnreadableEntry | OffsetSource::UninspectableCaller);
         let (has_used_position, has_only_explicit_offsets, is_unverified, is_assumed) = {
             let mut state = open_file.transfers.0.lock();
-            let assumed_offset = &mut state.assumed_offsets[transfer.direction as usize];
-            let is_assumed = *assumed_offset == Some(transfer.offset);
+            let is_write = transfer.direction == Direction::Write;
+            let is_assumed = is_write && state.assumed_offset == Some(transfer.offset);
             if matches!(source, OffsetSource::UnreadableEntry | OffsetSource::AioOrUnreadableEntry)
+                && is_write
                 && !self.admits_uninspectable_callers
             {
-                *assumed_offset = Some(transfer.offset);
+                state.assumed_offset = Some(transfer.offset);
             }
             (
                 state.has_used_position,

@@ -197,6 +197,22 @@ fn write_overwrites_no_unreadable_entry_that_resembles_one_with_an_explicit_offs
 }
 
 #[test]
+fn idle_ring_fails_no_plain_call_after_linux_aio() {
+    crate::workers::run_with_mounts(1, "defaults", |cluster| {
+        fs::write(cluster.get_path(0, "file"), "old").unwrap();
+        let _ring = IoUring::new(1).unwrap();
+        for _ in 0..5 {
+            let mut file = open_direct(&cluster.get_path(0, "file"));
+            write_asynchronously(&file, 0, Some(b"new")).unwrap();
+            assert_eq!(read_asynchronously(&file, 0..3), b"new");
+            file.read_exact(&mut [0; 3]).unwrap();
+            file.rewind().unwrap();
+            file.write_all(b"old").unwrap();
+        }
+    });
+}
+
+#[test]
 fn first_ring_write_between_plain_writes_advances_the_position() {
     let directory = SharedDirectory::create();
     let mut file = open_direct(&directory.get_path(0, "file"));
