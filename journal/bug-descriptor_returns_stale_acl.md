@@ -6,10 +6,10 @@
 
 **Cause.** The kernel answers from its ACL cache without a request, and no lease covers an open file's ACL.
 
-**Fix.** The mount invalidates the inode at each open, and during each ACL request for an open file or directory, so the kernel caches no reply (`__get_acl` in `fs/posix_acl.c`). That also discards the attribute replies in flight (Linux 6.12, `fs/fuse/inode.c:558`). So the mount applies new permissions with a call of its own, which the invalidations wait for. For a directory, only a mount that root runs can make that call.
+**Fix.** The mount invalidates the inode at each open, and during each ACL request for an open file or directory, so the kernel caches no reply (`__get_acl` in `fs/posix_acl.c`). That also discards the attribute replies in flight (Linux 6.12, `fs/fuse/inode.c:558`). So the mount [applies new permissions with a call of its own](bug-listing_keeps_old_directory_mode.md).
 
 The kernel opens a FIFO or a device without a request, so their descriptors are not covered.
 
-**Test.** `acl::descriptor_returns_the_acl_that_another_mount_has_set` and `permission_check_uses_the_new_mode_beside_reads_of_the_acl`.
+**Test.** `acl::descriptor_returns_the_acl_that_another_mount_has_set` and `permission_check_uses_the_new_mode_beside_invalidations`.
 
 **Cost.** One notification for each open, and for each permission check of an open file by a user other than its owner.

@@ -145,6 +145,7 @@ impl Filesystem for Dispatcher {
 
     fn forget(&self, request: &Request, node: INodeNo, _: u64) {
         self.file_system.forget_directory(to_file_id(node));
+        self.file_system.kernel_permissions.forget_inode(to_file_id(node));
         self.buffers.handle_forget(request);
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use fuser::{FileHandle, FileType, INodeNo};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stripefs_client::{Attributes, DirectoryPage, Error, FileError, FileId, User};
+use stripefs_client::{DirectoryPage, Error, FileError, FileId, User};
 use stripefs_handover::{Persistent, Record, RecordKind};
 use stripefs_protocol::OpenPermit;
 use stripefs_protocol::metadata::ReadDirectory;
@@ -83,11 +83,13 @@ fn build_page_request(
 impl FileSystem {
     pub(crate) async fn open_directory(&self, caller: &Caller, directory: FileId) -> Result<FileHandle> {
         let user = caller.get_user();
-        let open = self.client.open_directory(build_page_request(&user, directory, 0, None));
-        let (permit, attributes) =
-            futures::try_join!(open, self.client.get_attributes(directory)).map_err(to_errno)?;
+        let permit = self
+            .client
+            .open_directory(build_page_request(&user, directory, 0, None))
+            .await
+            .map_err(to_errno)?;
         let value = DirectoryRecord { handle: caller.request_id, directory, user, permit };
-        let handle = self.insert_directory(self.store.insert(&value), value, Some(&attributes));
+        let handle = self.insert_directory(self.store.insert(&value), value);
         caller.run_without_cancellation(self.discard_cached_acls(caller, directory)).await;
         Ok(handle)
     }
@@ -96,12 +98,11 @@ impl FileSystem {
         &self,
         record: Record<DirectoryRecord>,
         value: DirectoryRecord,
-        attributes: Option<&Attributes>,
     ) -> FileHandle {
         let DirectoryRecord { handle, directory, user, permit } = value;
         // An earlier worker may have opened the directory for the same request.
         _ = self.release_directory(FileHandle(handle));
-        self.open_directories.lock().add_handle(directory, attributes);
+        self.open_directories.lock().add_handle(directory);
         let open_directory = Arc::new(OpenDirectory { directory, user, permit, page: Mutex::default() });
         self.directories.insert(FileHandle(handle), open_directory, record);
         FileHandle(handle)

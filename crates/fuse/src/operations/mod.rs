@@ -5,6 +5,7 @@ mod append;
 mod data;
 mod directory;
 mod extended_attributes;
+mod kernel_permissions;
 mod locks;
 mod moved_directories;
 mod namespace;
@@ -54,6 +55,7 @@ pub(crate) struct FileSystem {
     directories: HandleTable<directory::OpenDirectory, directory::DirectoryRecord>,
     directory_entries: Mutex<moved_directories::DirectoryEntries>,
     open_directories: Mutex<acl_cache::OpenDirectories>,
+    pub(crate) kernel_permissions: kernel_permissions::KernelPermissions,
     inodes: Mutex<InodeTable>,
 }
 
@@ -79,6 +81,7 @@ impl FileSystem {
             directories: HandleTable::default(),
             directory_entries: Mutex::default(),
             open_directories: Mutex::default(),
+            kernel_permissions: Default::default(),
             inodes: Mutex::default(),
         }
     }
@@ -110,7 +113,7 @@ impl FileSystem {
         self.complete_pending_move(caller).await;
         let attributes = self.client.get_attributes(file).await.map_err(to_errno)?;
         self.check_parent(caller, &attributes).await;
-        self.refresh_directory_permissions(caller, &attributes).await;
+        self.refresh_permissions(caller, &attributes).await;
         self.report_attributes(Ok(attributes)).await
     }
 
@@ -136,6 +139,7 @@ impl FileSystem {
     }
 
     async fn prepare_reply(&self, attributes: &Attributes, may_block_own_calls: bool) -> Result<FileAttr> {
+        self.kernel_permissions.record_reply(attributes);
         let inode = self.inodes.lock().record_attributes(attributes);
         if let Some(inode) = inode {
             inode.prepare_reply(attributes, may_block_own_calls).await?;

@@ -60,10 +60,10 @@ fn can_move_entries(caller: &Caller) -> bool {
         && caller.get_thread().find_process() != Some(rustix::process::getpid())
 }
 
-/// The kernel must have the inode of `directory`. The call changes the thread's working directory.
-pub(super) fn open_directory_by_id(mount: BorrowedFd, directory: FileId) -> io::Result<OwnedFd> {
+/// The kernel must have the inode of `file`. The call changes the thread's working directory.
+pub(super) fn open_by_id(mount: BorrowedFd, file: FileId) -> io::Result<OwnedFd> {
     // `struct file_handle`, with the node ID and the generation.
-    let handle: [u32; 5] = [12, HANDLE_TYPE, (directory.0 >> 32) as u32, directory.0 as u32, 0];
+    let handle: [u32; 5] = [12, HANDLE_TYPE, (file.0 >> 32) as u32, file.0 as u32, 0];
     // SAFETY: this unshares only the working directory and the umask.
     unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::FS) }?;
     rustix::process::fchdir(mount)?;
@@ -80,7 +80,7 @@ fn resolve_new_path(
     DirectoryMove { ancestor, path, .. }: &DirectoryMove,
     user: &User,
 ) -> io::Result<()> {
-    let ancestor = open_directory_by_id(mount, *ancestor)?;
+    let ancestor = open_by_id(mount, *ancestor)?;
     let groups =
         Vec::from_iter(user.supplementary_groups.iter().copied().map(rustix::fs::Gid::from_raw_unchecked));
     rustix::thread::set_thread_groups(&groups)?;

@@ -110,6 +110,7 @@ impl FileSystem {
         let attributes = request
             .prepare_forced_reply((caller.thread_id, caller.is_resent), result.map_err(to_errno)?)
             .await?;
+        self.kernel_permissions.record_forced_reply(&attributes);
         self.inodes.lock().record_attributes(&attributes);
         Ok(to_fuse_attributes(&attributes))
     }

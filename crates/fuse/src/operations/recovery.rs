@@ -56,7 +56,7 @@ impl FileSystem {
             });
         }
         for (record, value) in directory_records {
-            self.insert_directory(record, value, None);
+            self.insert_directory(record, value);
         }
         Ok(())
     }

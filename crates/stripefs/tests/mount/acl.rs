@@ -91,12 +91,13 @@ fn descriptor_returns_the_acl_that_another_mount_has_set() {
 }
 
 #[test]
-fn permission_check_uses_the_new_mode_beside_reads_of_the_acl() {
+fn permission_check_uses_the_new_mode_beside_invalidations() {
     let directory = SharedDirectory::create_as_root();
     fs::write(directory.get_path(0, "file"), "").unwrap();
     fs::create_dir(directory.get_path(0, "directory")).unwrap();
-    for name in ["file", "directory"] {
-        let file = File::open(directory.get_path(0, name)).unwrap();
+    for (name, stays_open) in [("file", true), ("file", false), ("directory", true), ("directory", false)] {
+        let open_entry = || File::open(directory.get_path(0, name)).unwrap();
+        let file = stays_open.then(open_entry);
         std::thread::scope(|scope| {
             let checker = scope.spawn(|| {
                 for mode in [0o700, 0o755].repeat(50) {
@@ -111,7 +112,10 @@ fn permission_check_uses_the_new_mode_beside_reads_of_the_acl() {
             });
             run_in_parallel(2, |_| {
                 while !checker.is_finished() {
-                    _ = rustix::fs::fgetxattr(&file, ACCESS_ACL_ATTRIBUTE, &mut [0; 64]);
+                    match &file {
+                        Some(file) => _ = rustix::fs::fgetxattr(file, ACCESS_ACL_ATTRIBUTE, &mut [0; 64]),
+                        None => drop(open_entry()),
+                    }
                 }
             });
         });

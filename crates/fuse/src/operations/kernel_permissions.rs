@@ -1,0 +1,124 @@
+//! Gives the kernel another mount's change of a mode or owner before it checks a permission.
+//!
+//! The check requests the attributes, but uses the cached ones if an invalidation has displaced the reply. So if those
+//! may differ, the mount first repeats `statx` until the kernel has applied a reply.
+
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use rustix::fs::{AtFlags, StatxFlags};
+use stripefs_client::{Attributes, FileId};
+
+use super::FileSystem;
+use super::moved_directories::open_by_id;
+use crate::kernel_inode::is_own_thread;
+use crate::request::Caller;
+
+/// Bounds the delay of a permission check if the mount cannot call itself.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The mode, the owner and the group.
+type Permissions = (u16, u32, u32);
+
+#[derive(Default)]
+struct Entry {
+    /// `None` after a reply with other permissions, which the kernel may have discarded.
+    permissions: Option<Permissions>,
+    refresh_lock: Weak<tokio::sync::Mutex<()>>,
+}
+
+/// The permissions of each inode that the kernel has.
+#[derive(Default)]
+pub(crate) struct KernelPermissions(Mutex<FxHashMap<FileId, Entry>>);
+
+fn get_permissions(attributes: &Attributes) -> Option<Permissions> {
+    Some((attributes.mode, attributes.uid, attributes.gid))
+}
+
+impl KernelPermissions {
+    /// Returns whether the kernel has these permissions even if it discards the reply. The first one creates the inode.
+    pub(super) fn record_reply(&self, attributes: &Attributes) -> bool {
+        let (permissions, mut entries) = (get_permissions(attributes), self.0.lock());
+        let entry = entries.entry(attributes.file).or_insert(Entry { permissions, ..Entry::default() });
+        entry.permissions = permissions.filter(|_| entry.permissions == permissions);
+        entry.permissions.is_some()
+    }
+
+    /// Records a reply that the kernel never discards.
+    pub(super) fn record_forced_reply(&self, attributes: &Attributes) {
+        self.set_permissions(attributes.file, get_permissions(attributes));
+    }
+
+    fn set_permissions(&self, file: FileId, permissions: Option<Permissions>) {
+        self.0.lock().entry(file).or_default().permissions = permissions;
+    }
+
+    pub(crate) fn forget_inode(&self, file: FileId) {
+        self.0.lock().remove(&file);
+    }
+
+    /// Precedes an invalidation that programs can repeat without a pause, which would starve the refresh.
+    pub(super) async fn wait_for_refresh(&self, file: FileId) {
+        let lock = self.0.lock().get(&file).and_then(|entry| entry.refresh_lock.upgrade());
+        if let Some(lock) = lock {
+            drop(lock.lock().await);
+        }
+    }
+
+    fn get_refresh_lock(&self, file: FileId) -> Arc<tokio::sync::Mutex<()>> {
+        let mut entries = self.0.lock();
+        let entry = entries.entry(file).or_default();
+        let lock = entry.refresh_lock.upgrade().unwrap_or_default();
+        entry.refresh_lock = Arc::downgrade(&lock);
+        lock
+    }
+}
+
+/// Returns the permissions of a reply that the kernel has applied.
+fn apply_permissions(mount: BorrowedFd, file: FileId, deadline: Instant) -> io::Result<Permissions> {
+    let descriptor = open_by_id(mount, file)?;
+    let query_permissions = |flag| {
+        let status = rustix::fs::statx(&descriptor, "", AtFlags::EMPTY_PATH | flag, StatxFlags::MODE)?;
+        io::Result::Ok((status.stx_mode & 0o7777, status.stx_uid, status.stx_gid))
+    };
+    while Instant::now() < deadline {
+        let permissions = query_permissions(AtFlags::STATX_FORCE_SYNC)?;
+        if query_permissions(AtFlags::STATX_DONT_SYNC)? == permissions {
+            return Ok(permissions);
+        }
+    }
+    Err(io::ErrorKind::TimedOut.into())
+}
+
+impl FileSystem {
+    /// Precedes the reply to an attribute request, which may belong to a permission check.
+    pub(super) async fn refresh_permissions(&self, caller: &Caller, attributes: &Attributes) {
+        let (file, table) = (attributes.file, &self.kernel_permissions);
+        if table.record_reply(attributes)
+            || is_own_thread(caller.thread_id)
+            || !rustix::process::geteuid().is_root()
+        {
+            return;
+        }
+        let _guard = table.get_refresh_lock(file).lock_owned().await;
+        if table.record_reply(attributes) {
+            return;
+        }
+        let secret_directory = &self.context.connection.secret_directory;
+        let _reference = secret_directory.add_reference(caller.get_thread());
+        let deadline = Instant::now() + REFRESH_TIMEOUT;
+        let refresh = secret_directory.run_call(move |mount| apply_permissions(mount, file, deadline));
+        match Box::pin(tokio::time::timeout_at(deadline.into(), refresh)).await {
+            Ok(Ok(permissions)) => table.set_permissions(file, Some(permissions)),
+            result => {
+                tracing::debug!(%file, ?result, "cannot refresh the kernel's permissions");
+                // Otherwise every later request would wait for the same failure.
+                table.record_forced_reply(attributes);
+            }
+        }
+    }
+}
