@@ -51,6 +51,7 @@ define_requests! {
         CatchUp => CatchUpStatus,
         FillObject => FillStatus,
         MeasureLoad => LoadCounters,
+        ProbeServer => bool,
         CompareReplicas => crate::metadata::Comparison,
         DeleteReplicas => (),
         ListReplicas => Vec<StoredReplica>,
@@ -153,6 +154,12 @@ pub struct ObjectAccess {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadClock;
+
+/// Returns whether the storage server at `address` answers this one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeServer {
+    pub address: std::net::SocketAddr,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Operation {

@@ -17,8 +17,8 @@ use stripefs_protocol::page_lease::{CoordinatorId, Footprint, PeerEnvelope, Subs
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
 use stripefs_protocol::storage::{
     CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, FindAbsentReplicas, FindDamagedReplicas,
-    FindOutdatedReplicas, Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, Read, ReadClock,
-    StorageError, StorageRequest,
+    FindOutdatedReplicas, Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, ProbeServer, Read,
+    ReadClock, StorageError, StorageRequest,
 };
 use stripefs_protocol::verification::{RestoreFragment, VerifyReferences};
 use stripefs_protocol::{AccessMode, Call, Capability, CapabilityKey, Frame};
@@ -377,6 +377,12 @@ impl Service for StorageServer {
                 );
             }
             _ if peer.role != Role::Server => respond_with_error(responder, StorageError::PermissionDenied),
+            StorageRequest::ProbeServer(ProbeServer { address }) => {
+                let reply = self.node.transport.call(address, stripefs_rpc::Lane::Control, ReadClock);
+                self.node
+                    .runtime
+                    .spawn(async move { responder.respond::<ProbeServer>(Ok(reply.await.is_ok())) });
+            }
             StorageRequest::SyncShard(call) => match shards::find_shard_route(&call) {
                 Ok(route) => self.spawn_query::<SyncShard, _>(route.location.target, responder, |target| {
                     shards::sync_shard(target, call)

@@ -156,12 +156,24 @@ impl Transport for Link {
     }
 }
 
-struct BlockedPort;
+/// Answers nobody, or with `only_for_leader` everybody else.
+struct BlockedPort {
+    service: Arc<dyn Service>,
+    only_for_leader: bool,
+}
 
 impl Service for BlockedPort {
-    fn handle_call(self: Arc<Self>, _: &Peer, _: Frame, _: Responder) {}
+    fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
+        if self.only_for_leader && peer.address != get_address(METADATA_HOST) {
+            self.service.clone().handle_call(peer, request, responder);
+        }
+    }
 
-    fn handle_message(self: Arc<Self>, _: &Peer, _: Frame) {}
+    fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame) {
+        if self.only_for_leader {
+            self.service.clone().handle_message(peer, message);
+        }
+    }
 }
 
 pub struct Cluster {
@@ -299,9 +311,10 @@ impl Cluster {
     }
 
     /// Like [`Self::disconnect_server`], but the server's own calls still work.
-    pub fn block_port(&self, address: SocketAddr) -> Box<dyn FnOnce()> {
+    pub fn block_port(&self, address: SocketAddr, only_for_leader: bool) -> Box<dyn FnOnce()> {
+        let service = self.services.lock()[&address].clone();
         let unblock = self.disconnect_server(address);
-        self.services.lock().insert(address, Arc::new(BlockedPort));
+        self.services.lock().insert(address, Arc::new(BlockedPort { service, only_for_leader }));
         unblock
     }
 

@@ -77,3 +77,26 @@ async fn a_file_is_unavailable_while_its_only_reachable_copy_is_damaged() {
     sleep_seconds(10).await;
     assert_eq!(administration.get_status().await.unwrap().data.unavailable_file_count, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_only_the_leader_cannot_call_keeps_taking_writes() {
+    let cluster = Cluster::start_sized(2, Default::default(), |_, _| {}).await;
+    let (file, _) = cluster.open_file().await;
+    file.write_at(0, create_data(1, 3 * UNIT)).await.unwrap();
+    drop(cluster.block_port(get_address(2), true));
+    sleep_seconds(10).await;
+    file.write_at(0, create_data(2, 3 * UNIT)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_new_leader_nor_a_majority_of_blocked_ports_reports_one_as_up() {
+    for blocked_count in [1, 3] {
+        let cluster = Cluster::start().await;
+        let administration =
+            cluster.start_client(stripefs_client::WaitPolicy::Forever).0.get_administration();
+        (1..=blocked_count).for_each(|host| drop(cluster.block_port(get_address(host), false)));
+        cluster.consensus.set_leader(Some(0), Default::default());
+        let servers = administration.get_status().await.unwrap().servers;
+        assert_eq!(servers.iter().filter(|server| !server.is_up).count(), usize::from(blocked_count));
+    }
+}

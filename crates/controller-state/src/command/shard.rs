@@ -207,8 +207,8 @@ fn finish_sync(update: &mut FileUpdate, sync: FinishedSync) -> Result<(), Update
     check_condition(shard.fence == sync.fence && shard.sync.take().is_some(), "a shard has a new fence")?;
     shard.stored_bytes = sync.stored_bytes;
     let (target, epoch) = (shard.location.target, shard.epoch);
-    if shard.get_origin().is_none() {
-        shard.movement = None;
+    if shard.get_origin().is_none() || shard.is_move_suspended() {
+        shard.movement.take_if(|movement| *movement == Movement::Back);
         if !std::mem::take(&mut shard.sources).is_empty() {
             update.raise_generation();
         }

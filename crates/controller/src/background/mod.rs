@@ -2,6 +2,7 @@
 
 mod membership_summary;
 mod monitor;
+mod probes;
 mod queue;
 mod rebalance;
 mod repack;
@@ -29,7 +30,7 @@ pub fn start_tasks(controller: &Arc<Controller>) {
     controller.spawn_task(crate::archive::unknown_copies::verify_tier_at_start);
     controller.spawn_task(monitor::record_heartbeats);
     controller.spawn_task(monitor::record_outages);
-    controller.spawn_task(monitor::probe_servers);
+    controller.spawn_monitor(probes::probe_servers(controller.clone()));
     controller.spawn_task(monitor::measure_quorum_rounds);
     controller.spawn_task(monitor::leave_isolation);
     controller.spawn_task(monitor::transfer_slow_leadership);

@@ -1,17 +1,12 @@
 //! Detects failures, and persists what heartbeats report.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::tables::TARGET_OUTAGES;
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_protocol::metadata::LeaderDelay;
-use stripefs_protocol::storage::ReadClock;
 use stripefs_protocol::timing::{HEARTBEAT_DELAY_THRESHOLD, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
-use stripefs_rpc::Lane;
 use stripefs_runtime::Runtime;
 
 use super::log_failure;
@@ -117,37 +112,6 @@ pub async fn record_outages(controller: Arc<Controller>) {
                 recorded = outages;
             }
         }
-    }
-}
-
-/// Calls each server that sends heartbeats, because those do not show that anybody can connect to it.
-pub async fn probe_servers(controller: Arc<Controller>) {
-    let (mut probed_servers, mut probes) = (BTreeSet::new(), FuturesUnordered::new());
-    loop {
-        {
-            let cluster = controller.cluster.read();
-            for (&id, server) in &cluster.servers {
-                if !cluster.is_suspect(server) && probed_servers.insert(id) {
-                    let (address, registration) = (server.record.address, server.record.registration);
-                    let controller = &controller;
-                    probes.push(async move {
-                        (
-                            id,
-                            registration,
-                            controller.call_storage(address, Lane::Control, ReadClock).await.is_ok(),
-                        )
-                    });
-                }
-            }
-        }
-        let record_results = async {
-            while let Some((id, registration, is_answered)) = probes.next().await {
-                probed_servers.remove(&id);
-                controller.cluster.write().record_probe(id, registration, is_answered);
-            }
-            std::future::pending::<()>().await
-        };
-        _ = controller.runtime.run_with_timeout(SILENCE_TIMEOUT / 2, record_results).await;
     }
 }
 

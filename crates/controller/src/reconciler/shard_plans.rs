@@ -85,8 +85,10 @@ impl Reconciler {
         {
             interval = interval.min(FULL_POOL_SWEEP_INTERVAL);
         }
-        let backoff =
-            stripefs_flow::Backoff::new(interval, interval.saturating_mul(MAX_SWEEP_INTERVAL_FACTOR));
+        // Only a fill that waits for something else gains nothing from still longer intervals.
+        let is_fill_running = self.find_fill_pause(step).is_none() && self.can_fill_proceed(step);
+        let max_factor = if is_fill_running { u32::MAX } else { MAX_SWEEP_INTERVAL_FACTOR };
+        let backoff = stripefs_flow::Backoff::new(interval, interval.saturating_mul(max_factor));
         let next_time = step.now + backoff.get_delay(self.shards.stalled_sweep_count);
         let time = self
             .shards

@@ -151,7 +151,13 @@ impl ShardState {
 
 /// Returns whether the running migration decides when and how fast `shard` copies.
 fn is_migrating(step: &Step, group: &GroupRecord, shard: &ShardRecord) -> bool {
-    shard.movement.is_some() && !shard.is_degraded() && !shares_domain(step.cluster, group, shard)
+    // A drain must not wait for the end of a back-off, so the origin takes its destination's fragments.
+    let frees_destination = shard.is_move_suspended()
+        && shard.sources.iter().any(|source| step.cluster.is_draining(source.target));
+    shard.movement.is_some()
+        && !frees_destination
+        && !shard.is_degraded()
+        && !shares_domain(step.cluster, group, shard)
 }
 
 /// Orders repairs by how many more failures their groups survive. An object with one of two copies has a margin of 0 too.

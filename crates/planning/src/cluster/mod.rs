@@ -81,8 +81,9 @@ pub struct Server {
     /// The registered process has announced its exit. Its last heartbeats may still arrive.
     has_stopped: bool,
     leader_delay: LeaderDelay,
-    /// Consecutive calls of the leader that failed while heartbeats arrived.
+    /// Consecutive probes that failed while heartbeats arrived.
     failed_probe_count: u32,
+    has_answered_probe: bool,
     /// It counts as down despite its heartbeats, which use a connection that it has opened itself.
     is_port_blocked: bool,
 }
@@ -195,6 +196,7 @@ impl ClusterMap {
                         has_stopped: false,
                         leader_delay: LeaderDelay::Rare,
                         failed_probe_count: 0,
+                        has_answered_probe: false,
                         is_port_blocked: false,
                         heartbeat_count: 0,
                         relayed_heartbeat_count: 0,
@@ -404,15 +406,18 @@ impl ClusterMap {
 
     /// Returns whether a server that has not found this leader yet may still be looking for it.
     pub fn is_discovering(&self) -> bool {
-        self.tick < self.discovery_end_tick
-            && self.servers.values().any(|server| server.is_up && server.last_heartbeat_tick.is_none())
+        self.servers.values().filter(|server| server.is_up).any(|server| match server.last_heartbeat_tick {
+            None => self.tick < self.discovery_end_tick,
+            Some(_) => server.awaits_first_probe() && !self.is_suspect(server),
+        })
     }
 
-    /// Counts each server without a recent heartbeat as down. Failover waits longer after an election and while
+    /// Counts each server without a recent heartbeat and probe as down. Failover waits longer after an election and while
     /// most servers are silent, but an administrator must not rely on such a server.
     pub fn mark_silent_servers(&mut self) {
         for server in self.servers.values_mut() {
-            server.is_up &= server.last_heartbeat_tick.is_some_and(|tick| self.tick - tick <= DOWN_TICKS);
+            server.is_up &= server.answers_probes()
+                && server.last_heartbeat_tick.is_some_and(|tick| self.tick - tick <= DOWN_TICKS);
         }
     }
 

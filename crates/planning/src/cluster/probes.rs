@@ -1,12 +1,36 @@
 //! Detects servers that send heartbeats but accept no connection, as behind a firewall.
 
+use std::net::SocketAddr;
+
 use stripefs_layout::{Epoch, ServerId};
 
-use super::ClusterMap;
+use super::{ClusterMap, Server};
 
-const MAX_FAILED_PROBE_COUNT: u32 = 3;
+const MAX_FAILED_PROBE_COUNT: u32 = 2;
+
+impl Server {
+    pub(super) fn awaits_first_probe(&self) -> bool {
+        !self.has_answered_probe && self.failed_probe_count < MAX_FAILED_PROBE_COUNT
+    }
+
+    pub(super) fn answers_probes(&self) -> bool {
+        self.has_answered_probe && self.failed_probe_count < MAX_FAILED_PROBE_COUNT
+    }
+}
 
 impl ClusterMap {
+    /// Returns another server that can repeat a failed probe of `id`.
+    pub fn choose_probe_relay(&self, id: ServerId, seed: u64) -> Option<SocketAddr> {
+        let mut others = self.servers.iter().filter(|&(other, server)| {
+            *other != id
+                && server.has_answered_probe
+                && server.failed_probe_count == 0
+                && !self.is_suspect(server)
+        });
+        let index = seed.checked_rem(others.clone().count() as u64)?;
+        others.nth(index as usize).map(|(_, server)| server.record.address)
+    }
+
     /// Records the result of a call to the process with `registration`.
     pub fn record_probe(&mut self, id: ServerId, registration: Epoch, is_answered: bool) {
         let Some(server) = self.servers.get(&id).filter(|server| server.record.registration == registration)
@@ -23,6 +47,7 @@ impl ClusterMap {
             && (server.is_port_blocked || self.are_most_probes_answered());
         let server = &mut self.servers[&id];
         server.failed_probe_count = failed_count;
+        server.has_answered_probe |= is_answered;
         if !std::mem::replace(&mut server.is_port_blocked, is_blocked) && is_blocked {
             tracing::warn!(
                 server = %id, name = ?server.record.name, address = %server.record.address,

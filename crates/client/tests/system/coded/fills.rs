@@ -193,15 +193,17 @@ async fn a_release_frees_the_shards_and_a_restore_codes_the_file_again() {
 
 #[tokio::test(start_paused = true)]
 async fn a_fill_ends_although_its_fragments_take_longer_than_the_sweep_interval() {
-    let interval = Duration::from_millis(500);
-    let (setup, content) =
-        CodedFile::start_written(Coding::Disabled, |options| options.controller.sweep_interval = interval)
-            .await;
-    setup.intercept_server_fragments(|| Fault::Delay(Duration::from_secs(1)));
-    let change = StripingChange { coding: Some(create_coding(4, 1)), ..StripingChange::default() };
-    setup.wait_for_fill(setup.start_conversion(change, None).await).await;
-    assert_eq!(setup.count_coded_bytes().await, SIZE);
-    setup.assert_content(&content).await;
+    for interval in [500, 20].map(Duration::from_millis) {
+        let (setup, content) = CodedFile::start_written(Coding::Disabled, |options| {
+            options.controller.sweep_interval = interval
+        })
+        .await;
+        setup.intercept_server_fragments(|| Fault::Delay(Duration::from_secs(1)));
+        let change = StripingChange { coding: Some(create_coding(4, 1)), ..StripingChange::default() };
+        setup.wait_for_fill(setup.start_conversion(change, None).await).await;
+        assert_eq!(setup.count_coded_bytes().await, SIZE);
+        setup.assert_content(&content).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -225,7 +225,7 @@ async fn a_server_that_sends_heartbeats_but_answers_no_call_counts_as_down() {
     let setup = Setup::start(8).await;
     let file = setup.seal_file(setup.create_file(0..6).await).await;
     let connect = setup.disconnect_server(7);
-    let unblock = setup.cluster.block_port(get_address(7));
+    let unblock = setup.cluster.block_port(get_address(7), false);
     sleep_seconds(2).await;
     // The blocked server is the only possible destination now.
     setup.destroy_servers(&[0]).await;

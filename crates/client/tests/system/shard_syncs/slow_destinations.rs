@@ -106,3 +106,19 @@ async fn a_backed_off_move_of_shards_survives_a_cancel_a_new_leader_and_a_lost_s
         setup.assert_redundancy(&file, if is_cancelled { [1, 2] } else { [6, 7] }).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_destination_of_a_backed_off_move_can_be_drained() {
+    let (setup, write_count) = (start_servers().await, Cell::new(0));
+    let geometry = Geometry { data_count: 3, parity_count: 1 };
+    let file = setup.create_named_file("/file", Coding::Fixed(geometry), create_placement(0..5)).await;
+    run_beside_writers(&file, &write_count, async {
+        wait_for_back_off(&setup, setup.start_migration(&file, create_placement(6..12), None).await).await;
+        let destination = setup.list_shard_servers().pop_last().unwrap();
+        setup.set_state([destination], ServerState::Draining).await;
+        setup.wait_until_empty(&[destination]).await;
+    })
+    .await;
+    assert_eq!(setup.wait_for_migration(MigrationId(1)).await, MigrationPhase::Finished);
+    setup.assert_redundancy(&file, [6, 7]).await;
+}
