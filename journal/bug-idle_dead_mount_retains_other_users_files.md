@@ -10,4 +10,4 @@
 
 **Test.** `a_session_that_is_silent_from_a_leader_change_retains_exactly_its_open_files` in `crates/metadata/tests/service/sessions.rs`.
 
-**Cost.** If a client dies within 2 s of a leader change while it opens over 64 files a second, its retention also covers the files whose IDs are near those.
+**Cost.** One metadata commit for each open.

@@ -13,6 +13,7 @@ use crate::failure::{Result, require_condition};
 use crate::namespace::{self, WRITE};
 use crate::session::WriteAccess;
 use crate::state::Change;
+use crate::state::open_files::is_file_listed;
 
 const WRITE_ACCESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -71,7 +72,13 @@ impl Leader {
             grant.quota_revision = self.quotas.get_revision();
         }
         if reason != GrantReason::Refresh {
-            self.commit_open_files(update_number).await?;
+            // A create's own command lists its file, but a repeated one may follow the file's removal from that list.
+            let is_listed = reason == GrantReason::Create
+                && !self.with_sessions(|table| table.has_uncommitted_close(session))
+                && self.read_applied_rows(move |view| is_file_listed(view, session, file)).await?;
+            if !is_listed {
+                self.commit_open_files(update_number).await?;
+            }
             grant.permit = Some(self.capability_key.sign_permit(file, mode));
         }
         Ok(grant)

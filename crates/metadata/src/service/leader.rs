@@ -145,7 +145,8 @@ impl Leader {
         let open_files =
             runtime.run_blocking(move || OPEN_FILES.scan_rows(&*view, &(), None, usize::MAX)).await?;
         let mut table = SessionTable::new(term, rows, runtime.get_boot_time());
-        table.load_retentions(retentions, open_files);
+        retentions.into_iter().for_each(|(session, files)| table.set_retained_files(session, Some(files)));
+        open_files.into_iter().for_each(|((session, _), files)| table.load_open_files(session, files));
         let leases = Arc::new(Leases::new(term, options, runtime.get_boot_time()));
         let barrier_pauses = Arc::<BarrierPauses>::default();
         let sessions = Arc::new(SharedSessions {

@@ -72,7 +72,7 @@ impl Leader {
             description: retention.description,
             state: SessionState::Retained,
             silence: SESSION_TIMEOUT + retention.sweep_count * SWEEP_INTERVAL,
-            layout_lock_count: self.with_sessions(|table| table.count_retained_files(session)) as u64,
+            layout_lock_count: retention.file_count,
             locked_file_count: 0,
         });
         Ok(clients.collect())

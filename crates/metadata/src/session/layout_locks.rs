@@ -7,8 +7,6 @@ use stripefs_layout::{BootTime, FileId, Generation, SessionId, Timestamp};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{FileError, LayoutLock, LayoutLockSummary};
 
-use crate::state::open_files::OpenFileKey;
-
 /// Each extending write waits for every holder of the size, so further writers should hold no lease.
 const MAX_LEASED_WRITER_COUNT: usize = 8;
 /// Up to this many readers share the primary's page cache, and need no other server.
@@ -46,8 +44,8 @@ pub(crate) struct LayoutLockIndex {
     /// Each with the last request that could be its creator.
     orphan_candidates: Vec<(FileId, GrantId)>,
     locked_orphans: FxHashSet<FileId>,
-    /// The number of expired sessions for which the files of each key are retained.
-    retention_counts: FxHashMap<OpenFileKey, usize>,
+    /// The number of expired sessions for which each file is retained.
+    retention_counts: FxHashMap<FileId, usize>,
     /// Orphans whose deletion is proposed. They take no new locks.
     deleted_orphans: FxHashSet<FileId>,
     files_without_writer: Vec<FileId>,
@@ -123,7 +121,7 @@ impl LayoutLockIndex {
     }
 
     pub fn is_retained(&self, file: FileId) -> bool {
-        OpenFileKey::list_covering_keys(file).iter().any(|key| self.retention_counts.contains_key(key))
+        self.retention_counts.contains_key(&file)
     }
 
     pub fn has_writer(&self, file: FileId) -> bool {
@@ -209,19 +207,15 @@ impl LayoutLockIndex {
         self.pending_creates.remove(&grant);
     }
 
-    pub(super) fn retain_files(&mut self, key: OpenFileKey) {
-        *self.retention_counts.entry(key).or_default() += 1;
+    pub(super) fn retain_file(&mut self, file: FileId) {
+        *self.retention_counts.entry(file).or_default() += 1;
     }
 
-    pub(super) fn release_files(&mut self, key: OpenFileKey) {
-        if let Some(count @ 2..) = self.retention_counts.remove(&key) {
-            self.retention_counts.insert(key, count - 1);
-            return;
-        }
-        for file in key.list_files() {
-            if self.locked_orphans.remove(&file) {
-                self.add_orphan(file);
-            }
+    pub(super) fn release_file(&mut self, file: FileId) {
+        if let Some(count @ 2..) = self.retention_counts.remove(&file) {
+            self.retention_counts.insert(file, count - 1);
+        } else if self.locked_orphans.remove(&file) {
+            self.add_orphan(file);
         }
     }
 
@@ -263,10 +257,10 @@ mod tests {
     #[test]
     fn a_file_counts_as_locked_until_its_last_retention_ends() {
         let (mut index, file) = (LayoutLockIndex::default(), FileId(7));
-        (0..2).for_each(|_| index.retain_files(OpenFileKey::File(file)));
+        (0..2).for_each(|_| index.retain_file(file));
         for _ in 0..2 {
             assert!(index.is_locked(file));
-            index.release_files(OpenFileKey::File(file));
+            index.release_file(file);
         }
         assert!(!index.is_locked(file));
     }

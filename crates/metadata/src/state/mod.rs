@@ -240,13 +240,21 @@ fn encode_response<T: Serialize>(result: Result<T, impl Into<Failure>>) -> Resul
 /// Returns the encoded response, and clears `is_final` if the request is to be tried again.
 fn apply_change(
     transaction: &mut dyn Transaction,
+    version: u8,
     change: Change,
     now: Timestamp,
     is_final: &mut bool,
 ) -> Result<Bytes> {
     match change {
         Change::BeginTerm { root, new_key } => encode_response(begin_term(transaction, root, new_key, now)),
-        Change::Create(request) => encode_response(namespace::create_file(transaction, &request, now)),
+        Change::Create(request) => {
+            let attributes = namespace::create_file(transaction, &request, now)?;
+            if let Some((session, _)) = request.open.filter(|_| version >= 4) {
+                let update = open_files::OpenFileUpdate { session, file: attributes.file, is_open: true };
+                open_files::update_open_files(transaction, &[update])?;
+            }
+            Ok(encode_value(&attributes).into())
+        }
         Change::Link(request) => encode_response(namespace::link_file(transaction, &request, now)),
         Change::Unlink(request) => encode_response(namespace::unlink_file(transaction, &request, now)),
         Change::Rename(request) | Change::RenameOverClosedFile(request, _) => {
@@ -307,7 +315,8 @@ fn apply_change(
         ),
         Change::RetainFiles(request) => encode_response(retentions::retain_files(transaction, request)),
         Change::ReleaseFiles(session) => {
-            retentions::release_files(transaction, session).map(|()| Bytes::new())
+            retentions::release_files(transaction, session);
+            Ok(Bytes::new())
         }
         Change::UpdateOpenFiles(updates) => {
             encode_response(open_files::update_open_files(transaction, &updates))
@@ -353,7 +362,7 @@ fn apply_once(
     let names = if version >= 4 { change.list_removed_names() } else { Vec::new() };
     let apply = |transaction: &mut dyn Transaction| {
         quota::keep_charged_links(transaction, &names, |transaction| {
-            apply_change(transaction, change, time, &mut is_final)
+            apply_change(transaction, version, change, time, &mut is_final)
         })
     };
     let reply = convert_to_reply(match quota::charge_changed_files(transaction, closed_file, apply) {

@@ -1,74 +1,46 @@
-//! The files that each session may have open, for a leader that never hears from its client.
+//! The files that each session has open, for a leader that never hears from its client.
 
 use serde::{Deserialize, Serialize};
-use stripefs_consensus::{Key, Transaction};
+use stripefs_consensus::{Transaction, View};
 use stripefs_layout::{FileId, SessionId};
 
 use super::tables::{OPEN_FILES, SESSIONS};
 use crate::failure::Result;
 
-/// The number of consecutive file IDs in an [`OpenFileKey::Range`].
-const RANGE_LENGTH: u64 = 1024;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) enum OpenFileKey {
-    File(FileId),
-    /// The index of an aligned range of file IDs.
-    Range(u64),
-}
-
-impl OpenFileKey {
-    pub fn list_covering_keys(file: FileId) -> [Self; 2] {
-        [Self::File(file), Self::Range(file.0 / RANGE_LENGTH)]
-    }
-
-    pub fn list_files(self) -> impl Iterator<Item = FileId> {
-        let (first, count) = match self {
-            Self::File(file) => (file.0, 1),
-            Self::Range(index) => (index.saturating_mul(RANGE_LENGTH), RANGE_LENGTH),
-        };
-        (first..=first.saturating_add(count - 1)).map(FileId)
-    }
-}
-
-impl Key for OpenFileKey {
-    fn encode_key(&self, output: &mut Vec<u8>) {
-        match *self {
-            Self::File(file) => (0u8, file.0).encode_key(output),
-            Self::Range(index) => (1u8, index).encode_key(output),
-        }
-    }
-
-    fn decode_key(input: &mut &[u8]) -> Option<Self> {
-        match Key::decode_key(input)? {
-            (0u8, file) => Some(Self::File(FileId(file))),
-            (1, index) => Some(Self::Range(index)),
-            _ => None,
-        }
-    }
-}
+const ROWS_PER_SESSION: u64 = 61;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct OpenFileUpdate {
     pub session: SessionId,
-    pub key: OpenFileKey,
+    pub file: FileId,
     pub is_open: bool,
+}
+
+/// A key for each file would leave a tombstone for each close, which a new leader's scan would have to pass.
+fn build_key(session: SessionId, file: FileId) -> (SessionId, u8) {
+    (session, (file.0 % ROWS_PER_SESSION) as u8)
+}
+
+pub(crate) fn is_file_listed(view: &dyn View, session: SessionId, file: FileId) -> Result<bool> {
+    Ok(OPEN_FILES.get_row(view, &build_key(session, file))?.is_some_and(|files| files.contains(&file)))
 }
 
 /// Ignores the updates of sessions that have ended.
 pub(crate) fn update_open_files(transaction: &mut dyn Transaction, updates: &[OpenFileUpdate]) -> Result<()> {
-    for &OpenFileUpdate { session, key, is_open } in updates {
-        match SESSIONS.get_row(transaction, &session)? {
-            Some(_) if is_open => OPEN_FILES.put_row(transaction, &(session, key), &()),
-            Some(_) => OPEN_FILES.delete_row(transaction, &(session, key)),
-            None => {}
+    for &OpenFileUpdate { session, file, is_open } in updates {
+        if SESSIONS.get_row(transaction, &session)?.is_some() {
+            let key = build_key(session, file);
+            let mut files = OPEN_FILES.get_row(transaction, &key)?.unwrap_or_default();
+            files.retain(|listed| *listed != file);
+            files.extend(is_open.then_some(file));
+            OPEN_FILES.put_row(transaction, &key, &files);
         }
     }
     Ok(())
 }
 
 pub(super) fn delete_open_files(transaction: &mut dyn Transaction, session: SessionId) -> Result<()> {
-    for (key, ()) in OPEN_FILES.scan_rows(transaction, &session, None, usize::MAX)? {
+    for (key, _) in OPEN_FILES.scan_rows(transaction, &session, None, usize::MAX)? {
         OPEN_FILES.delete_row(transaction, &key);
     }
     Ok(())

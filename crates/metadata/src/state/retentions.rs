@@ -7,7 +7,6 @@ use stripefs_consensus::Transaction;
 use stripefs_layout::{FileId, SessionId};
 use stripefs_protocol::metadata::ClientDescription;
 
-use super::open_files::delete_open_files;
 use super::tables::{RETAINED_FILES, RETENTIONS, SESSIONS, SWEEP_TIMER};
 use crate::failure::Result;
 
@@ -29,7 +28,7 @@ pub(crate) struct RetentionRecord {
 pub(crate) struct RetainFiles {
     pub session: SessionId,
     pub files: Vec<FileId>,
-    /// The session's locks are unknown, so its rows in `OPEN_FILES` outlast it and are retained as well.
+    /// The session's locks are unknown, so `files` are from `OPEN_FILES`.
     pub has_unknown_locks: bool,
 }
 
@@ -52,13 +51,9 @@ pub(crate) fn retain_files(
     Ok(())
 }
 
-pub(crate) fn release_files(transaction: &mut dyn Transaction, session: SessionId) -> Result<()> {
+pub(crate) fn release_files(transaction: &mut dyn Transaction, session: SessionId) {
     RETENTIONS.delete_row(transaction, &session);
     RETAINED_FILES.delete_row(transaction, &session);
-    if SESSIONS.get_row(transaction, &session)?.is_none() {
-        delete_open_files(transaction, session)?;
-    }
-    Ok(())
 }
 
 pub(crate) fn advance_sweep_timer(transaction: &mut dyn Transaction, step: Duration) -> Result<bool> {

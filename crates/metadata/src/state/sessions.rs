@@ -9,7 +9,7 @@ use stripefs_protocol::metadata::{ClientDescription, MetadataError, OpenSession}
 
 use super::lock_index::delete_session_locks;
 use super::open_files::delete_open_files;
-use super::tables::{LOCKED_FILES, RETENTIONS, SESSIONS, update_counters};
+use super::tables::{LOCKED_FILES, SESSIONS, update_counters};
 use crate::failure::Result;
 
 const MAX_SESSION_COUNT: u64 = 100_000;
@@ -89,9 +89,7 @@ pub(crate) fn end_session(transaction: &mut dyn Transaction, session: SessionId)
         LOCKED_FILES.delete_row(transaction, &(session, file));
         files.push(file);
     }
-    if !RETENTIONS.get_row(transaction, &session)?.is_some_and(|retention| retention.has_unknown_locks) {
-        delete_open_files(transaction, session)?;
-    }
+    delete_open_files(transaction, session)?;
     SESSIONS.delete_row(transaction, &session);
     update_counters(transaction, |counters| counters.session_count -= 1)?;
     Ok(files)

@@ -10,7 +10,6 @@ use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::FileLock;
 
 use super::lock_index::{ClassKey, OwnerKey};
-use super::open_files::OpenFileKey;
 use super::replies::{ClientRecord, Reply};
 use super::retentions::RetentionRecord;
 use super::sessions::SessionRecord;
@@ -42,7 +41,7 @@ pub(crate) const CAPABILITY_KEY: Table<(), CapabilityKey> = Table::new(13);
 pub(crate) const RETENTIONS: Table<SessionId, RetentionRecord> = Table::new(16);
 /// Apart from `RETENTIONS`, whose rows each sweep rewrites.
 pub(crate) const RETAINED_FILES: Table<SessionId, Vec<FileId>> = Table::new(17);
-pub(crate) const OPEN_FILES: Table<(SessionId, OpenFileKey), ()> = Table::new(18);
+pub(crate) const OPEN_FILES: Table<(SessionId, u8), Vec<FileId>> = Table::new(18);
 /// The time for which leaders have served since the last sweep.
 pub(crate) const SWEEP_TIMER: Table<(), std::time::Duration> = Table::new(19);
 /// The number of subjects that have a limit. Usage is recorded once this row exists.

@@ -465,8 +465,8 @@ async fn a_successor_session_retains_its_files_from_the_close_of_the_expired_one
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_burst_of_opens_retains_closed_files_only_until_it_has_ended() {
-    for has_ended in [false, true] {
+async fn a_burst_of_opens_retains_neither_closed_nor_unopened_files() {
+    for closes_files in [false, true] {
         let fixture = Fixture::start();
         let session = fixture.open_session(1).await;
         let mut locks = Vec::new();
@@ -474,11 +474,12 @@ async fn a_burst_of_opens_retains_closed_files_only_until_it_has_ended() {
             let file = fixture.create_file(ROOT, &index.to_string()).await;
             locks.push(open_file(&fixture, session, file, 4).await);
         }
+        let unopened = fixture.create_file(ROOT, "unopened").await;
         let releases: Vec<_> =
             locks[..199].iter().map(|&update| LayoutLockUpdate { lock: None, ..update }).collect();
         let mut renewal = fixture.reassert_locks(session, &locks).await.unwrap();
         let end_time = Instant::now() + 5 * SECOND;
-        while has_ended && Instant::now() < end_time {
+        while closes_files && Instant::now() < end_time {
             renewal = renew_session(&fixture, session, &renewal, &releases).await;
         }
         fixture.change_leader();
@@ -486,9 +487,11 @@ async fn a_burst_of_opens_retains_closed_files_only_until_it_has_ended() {
         for index in [0, 198, 199] {
             fixture.unlink_file(ROOT, &index.to_string()).await;
         }
+        fixture.unlink_file(ROOT, "unopened").await;
+        assert!(is_deleted_soon(&fixture, unopened).await);
         for index in [0, 198, 199] {
             let is_deleted = is_deleted_soon(&fixture, locks[index].file).await;
-            assert_eq!(is_deleted, has_ended && index < 199, "index={index} has_ended={has_ended}");
+            assert_eq!(is_deleted, closes_files && index < 199, "index={index} closes_files={closes_files}");
         }
     }
 }

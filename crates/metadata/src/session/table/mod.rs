@@ -17,12 +17,11 @@ use stripefs_protocol::timing::{
 };
 use tokio::sync::Notify;
 
-use self::open_files::{OpenFileRows, UpdateQueue};
+use self::open_files::{OpenFileList, UpdateQueue};
 use self::page_leases::PageLeaseIndex;
 pub(crate) use self::renewal::WriteAccess;
 use super::layout_locks::{Holder, LayoutLockIndex};
 use crate::state::SessionRecord;
-use crate::state::open_files::OpenFileKey;
 
 /// The most time that counts toward expiry between two confirmations of leadership. The rest of a longer
 /// gap is a pause of the leader or a lost quorum, during which no client could renew.
@@ -72,7 +71,7 @@ struct Session {
     acknowledged_number: u64,
     /// Each locked file, with the value of `answered_number` at its last grant.
     locked_files: FxHashMap<FileId, Option<u64>>,
-    open_files: OpenFileRows,
+    open_files: OpenFileList,
     /// Repeated in every renewal until the lock has caught up.
     revocations: BTreeMap<FileId, Generation>,
     /// Repeated in every renewal from the given number on, until an update for the file is accepted.
@@ -130,7 +129,7 @@ pub(crate) struct SessionTable {
     pub locks: LayoutLockIndex,
     page_leases: PageLeaseIndex,
     pub open_file_updates: UpdateQueue,
-    retentions: BTreeMap<SessionId, Vec<OpenFileKey>>,
+    retentions: BTreeMap<SessionId, Vec<FileId>>,
     unknown_session_count: usize,
     /// Those of them that were not silent at the last confirmation.
     awaited_session_count: usize,

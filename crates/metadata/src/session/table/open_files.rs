@@ -1,6 +1,6 @@
-//! Keeps each session's rows in `OPEN_FILES` a superset of its open files.
+//! Keeps each session's list in `OPEN_FILES` a superset of its open files.
 //!
-//! An open waits for the commit of a row that covers its file. A periodic trim deletes the rows of closed files.
+//! An open waits until its file is listed. A periodic trim removes the closed files.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -9,40 +9,35 @@ use stripefs_layout::{FileId, SessionId};
 use stripefs_protocol::metadata::MetadataError;
 
 use super::{SessionTable, get_live_session};
-use crate::state::open_files::{OpenFileKey, OpenFileUpdate};
+use crate::state::open_files::OpenFileUpdate;
 
-/// A session that opens more files between two trims records ranges, so that few of its opens wait for a commit.
-const MAX_SINGLE_OPEN_COUNT: usize = 64;
-/// Keeps a command within its size limit.
-const MAX_BATCH_UPDATE_COUNT: usize = 4096;
+/// Bounds the delay of the commands behind a batch.
+const MAX_BATCH_UPDATE_COUNT: usize = 1024;
 
-/// One session's rows, as they are once the queued updates are committed.
+/// One session's list, as it is once the queued updates are committed.
 #[derive(Default)]
-pub(super) struct OpenFileRows {
+pub(super) struct OpenFileList {
     /// Each with the number of the update that inserts it.
-    keys: FxHashMap<OpenFileKey, u64>,
-    /// The keys that the next trim examines.
-    trim_candidates: BTreeSet<OpenFileKey>,
-    /// The ranges that have covered an open since the last trim.
-    used_ranges: BTreeSet<OpenFileKey>,
-    /// The opens since the last trim whose file had no row of its own.
-    open_count: usize,
+    files: FxHashMap<FileId, u64>,
+    /// The files that the next trim examines.
+    trim_candidates: BTreeSet<FileId>,
+    last_removal_number: u64,
 }
 
-impl OpenFileRows {
-    pub(super) fn list_keys(&self) -> Vec<OpenFileKey> {
-        self.keys.keys().copied().collect()
+impl OpenFileList {
+    pub(super) fn list_files(&self) -> impl Iterator<Item = FileId> {
+        self.files.keys().copied()
     }
 
     pub(super) fn record_close(&mut self, file: FileId) {
-        self.trim_candidates.extend(Some(OpenFileKey::File(file)).filter(|key| self.keys.contains_key(key)));
+        self.trim_candidates.extend(self.files.contains_key(&file).then_some(file));
     }
 
-    fn insert_key(&mut self, queue: &mut UpdateQueue, session: SessionId, key: OpenFileKey) -> u64 {
-        *self.keys.entry(key).or_insert_with(|| {
-            queue.updates.push_back(OpenFileUpdate { session, key, is_open: true });
-            queue.get_last_number()
-        })
+    fn remove_files(&mut self, queue: &mut UpdateQueue, session: SessionId, files: BTreeSet<FileId>) {
+        for file in files.into_iter().filter(|file| self.files.remove(file).is_some()) {
+            queue.updates.push_back(OpenFileUpdate { session, file, is_open: false });
+            self.last_removal_number = queue.get_last_number();
+        }
     }
 }
 
@@ -74,61 +69,45 @@ impl UpdateQueue {
 }
 
 impl SessionTable {
-    /// Returns false if the session `id` has ended.
-    pub(super) fn load_open_file_row(&mut self, id: SessionId, key: OpenFileKey) -> bool {
-        let Some(session) = self.sessions.get_mut(&id) else { return false };
-        session.open_files.keys.insert(key, 0);
-        session.open_files.trim_candidates.insert(key);
-        true
+    /// Takes one row of `OPEN_FILES`.
+    pub fn load_open_files(&mut self, id: SessionId, files: Vec<FileId>) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        session.open_files.files.extend(files.iter().map(|&file| (file, 0)));
+        session.open_files.trim_candidates.extend(files);
     }
 
-    /// Returns the number of the update after whose commit a row of the session `id` covers `file`.
+    /// Returns the number of the update after whose commit the session `id` lists `file`.
     pub fn record_open_file(&mut self, id: SessionId, file: FileId) -> Result<u64, MetadataError> {
-        let rows = &mut get_live_session(&mut self.sessions, id)?.open_files;
-        let [mut key, range] = OpenFileKey::list_covering_keys(file);
-        if !rows.keys.contains_key(&key) {
-            rows.open_count += 1;
-            if rows.open_count > MAX_SINGLE_OPEN_COUNT || rows.keys.contains_key(&range) {
-                key = range;
-                rows.used_ranges.insert(range);
-            }
-            rows.trim_candidates.insert(key);
-        }
-        Ok(rows.insert_key(&mut self.open_file_updates, id, key))
+        let list = &mut get_live_session(&mut self.sessions, id)?.open_files;
+        Ok(*list.files.entry(file).or_insert_with(|| {
+            self.open_file_updates.updates.push_back(OpenFileUpdate { session: id, file, is_open: true });
+            self.open_file_updates.get_last_number()
+        }))
     }
 
-    /// Queues the deletion of all rows of the session `id`, so that no later leader retains its files.
+    pub fn has_uncommitted_close(&self, id: SessionId) -> bool {
+        let session = self.sessions.get(&id);
+        session.is_some_and(|session| {
+            !self.open_file_updates.is_committed(session.open_files.last_removal_number)
+        })
+    }
+
+    /// Queues the removal of all files of the session `id`, so that no later leader retains them.
     pub fn clear_open_files(&mut self, id: SessionId) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
-        let keys = BTreeSet::from_iter(std::mem::take(&mut session.open_files).keys.into_keys());
-        let updates = keys.into_iter().map(|key| OpenFileUpdate { session: id, key, is_open: false });
-        self.open_file_updates.updates.extend(updates);
+        let files = session.open_files.list_files().collect();
+        session.open_files.remove_files(&mut self.open_file_updates, id, files);
     }
 
-    /// Queues the deletion of the rows of closed files, and replaces idle ranges by their open files.
+    /// Queues the removal of closed files.
     pub fn trim_open_files(&mut self) {
         if !self.recovery_time_left.is_zero() {
             return;
         }
-        let queue = &mut self.open_file_updates;
         for (&id, session) in self.sessions.iter_mut().filter(|(_, session)| !session.has_unknown_locks) {
-            let rows = &mut session.open_files;
-            let mut kept_ranges = std::mem::take(&mut rows.used_ranges);
-            if std::mem::take(&mut rows.open_count) <= MAX_SINGLE_OPEN_COUNT {
-                kept_ranges.clear();
-            }
-            for &key in std::mem::take(&mut rows.trim_candidates).difference(&kept_ranges) {
-                let mut is_needed = false;
-                for file in key.list_files().filter(|file| session.locked_files.contains_key(file)) {
-                    rows.insert_key(queue, id, OpenFileKey::File(file));
-                    is_needed = key == OpenFileKey::File(file);
-                }
-                if !is_needed {
-                    rows.keys.remove(&key);
-                    queue.updates.push_back(OpenFileUpdate { session: id, key, is_open: false });
-                }
-            }
-            rows.trim_candidates = kept_ranges;
+            let mut files = std::mem::take(&mut session.open_files.trim_candidates);
+            files.retain(|file| !session.locked_files.contains_key(file));
+            session.open_files.remove_files(&mut self.open_file_updates, id, files);
         }
     }
 }
