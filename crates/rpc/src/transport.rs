@@ -103,6 +103,11 @@ pub trait Transport: Send + Sync + 'static {
 
     /// Queues a one-way message without blocking. It is dropped if the connection fails.
     fn send_frame(&self, address: SocketAddr, lane: Lane, message: Frame);
+
+    /// Returns whether `address` accepts a new connection. The future has no timeout.
+    fn probe_port(&self, _address: SocketAddr) -> BoxFuture<'static, bool> {
+        Box::pin(std::future::ready(true))
+    }
 }
 
 impl dyn Transport {

@@ -17,14 +17,17 @@ use super::replica::Replica;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Permits two retransmissions, because a burst of clients can fill the backlog.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Exceeds a jumbo frame.
 static ECHO_PAYLOAD: [u8; 10_000] = [0; _];
 
 impl Node {
-    /// Returns whether packets of any size pass to the replica at `address` and back.
+    /// Returns whether the replica at `address` accepts connections, and packets of any size pass to it and back.
     pub(super) async fn check_link(&self, address: SocketAddr) -> bool {
         let request = Request::Echo(Bytes::from_static(&ECHO_PAYLOAD));
         self.call_replica::<Bytes>(address, Lane::Control, request).await.is_ok()
+            && tokio::time::timeout(CONNECT_TIMEOUT, self.transport.probe_port(address)).await == Ok(true)
     }
 }
 

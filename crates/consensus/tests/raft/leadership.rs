@@ -228,6 +228,14 @@ async fn a_leader_that_no_follower_can_call_is_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_accepts_no_connection_is_replaced() {
+    assert_leader_is_replaced(async |cluster, leader, _| {
+        cluster.network.lock().closed_port_index = Some(leader)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leader_whose_link_drops_large_packets_is_replaced() {
     assert_leader_is_replaced(async |cluster, leader, _| {
         cluster.network.lock().small_mtu_index = Some(leader)

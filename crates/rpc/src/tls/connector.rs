@@ -283,6 +283,13 @@ impl Transport for TlsTransport {
         self.start_call(address, transfer.lane, Some(transfer), request)
     }
 
+    fn probe_port(&self, address: SocketAddr) -> BoxFuture<'static, bool> {
+        Box::pin(async move {
+            let _socket_guard = SocketGuard::new();
+            connect_socket(address).await.is_ok()
+        })
+    }
+
     fn send_frame(&self, address: SocketAddr, lane: Lane, message: Frame) {
         match wire::check_frame(&message, self.0.request_limit) {
             Ok(()) => self.queue_frame(address, lane, message, None).outbox.start_writing(),
