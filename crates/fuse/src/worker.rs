@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use crate::accounting::{Accounting, RequestMetrics};
 use crate::device::{KernelFeatures, Negotiator, SocketSession};
 use crate::dispatch::Dispatcher;
+use crate::inspection::Thread;
 use crate::kernel_inode::{Connection, Context, SecretDirectory};
 use crate::lock_waits::LockWait;
 use crate::operations::FileSystem;
@@ -107,6 +108,9 @@ impl Worker {
         file_system.restore_unfinished_requests(predecessor == Predecessor::Aborted)?;
         if store.get_header().worker_count.fetch_add(1, Ordering::SeqCst) > 0 {
             file_system.record_unknown_directories();
+        } else if !features.can_resend() && rustix::process::geteuid().is_root() {
+            // It stays open, for the drain of a mount whose mount point gets covered.
+            drop(secret_directory.add_reference(Thread(0)));
         }
         secret_directory.start_mount_table_watch()?;
         let lock_waits = store.take_records::<LockWait>()?.into_iter();

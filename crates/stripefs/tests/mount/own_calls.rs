@@ -165,3 +165,14 @@ fn worker_of_a_detached_mount_is_replaced_without_resending() {
         assert!(root.metadata().unwrap().is_dir());
     });
 }
+
+#[test]
+fn worker_of_a_covered_mount_is_replaced_without_resending() {
+    use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+
+    let cluster = start_squashing_cluster(1, "noresend");
+    mount("none", cluster.get_mount_point(0), "tmpfs", MountFlags::empty(), None).unwrap();
+    let result = cluster.replace_worker(crate::workers::MOUNT);
+    unmount(cluster.get_mount_point(0), UnmountFlags::DETACH).unwrap();
+    result.unwrap();
+}
