@@ -1,7 +1,7 @@
 //! Changes of names and attributes that need more than one library call's arguments.
 
 use fuser::{Errno, FileAttr, FileHandle, RenameFlags};
-use stripefs_client::{AttributeChanges, Attributes, FileId, RenameMode, TimeChange, User};
+use stripefs_client::{AttributeChanges, Attributes, FileId, FileKind, RenameMode, TimeChange, User};
 use stripefs_layout::MAX_FILE_SIZE;
 
 use super::{FileSystem, Result};
@@ -39,6 +39,14 @@ impl FileSystem {
         mut changes: AttributeChanges,
         handle: Option<FileHandle>,
     ) -> Result<FileAttr> {
+        if changes == AttributeChanges::default() {
+            // The kernel sends `chown(-1, -1)` without any field, and leaves the set-ID bits to the mount.
+            let Attributes { kind, uid, mode, .. } =
+                self.client.get_attributes(file).await.map_err(to_errno)?;
+            changes.clears_privileges = kind == FileKind::Regular
+                && [0, uid].contains(&caller.uid)
+                && u32::from(mode) & (libc::S_ISUID | libc::S_ISGID) != 0;
+        }
         let open_file = handle.and_then(|handle| self.files.get(handle).ok());
         let inode = self.acquire_inode(file);
         let holder = if changes.size.is_some() { LockHolder::Truncate } else { LockHolder::SizeUser };

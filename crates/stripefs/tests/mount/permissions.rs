@@ -229,3 +229,13 @@ fn read_permission_of_a_directory_is_checked_only_at_its_open() {
         assert_eq!(get_errno(fs::read_dir(&path)), libc::EACCES);
     });
 }
+
+#[test]
+fn chown_without_ids_clears_set_id_bits() {
+    let directory = SharedDirectory::create();
+    let path = directory.get_path(0, "program");
+    fs::write(&path, "").unwrap();
+    set_mode(&path, 0o6755);
+    std::os::unix::fs::chown(&path, None, None).unwrap();
+    assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, 0o755);
+}
