@@ -8,4 +8,6 @@
 
 **Why no fix is possible.** The mount can choose only between the two uses. With the true size, extending writes run one at a time; see [bug-K24_extending_writes_stall_beside_reader.md](bug-K24_extending_writes_stall_beside_reader.md).
 
+**Failed attempt.** A build that never inflates the size for concurrent writers passed `statx_shows_inflated_size`. Its slowest write in the control of `extending_writes_stall_beside_reader`, which has no reader, took 11.6 s.
+
 **Fixed part.** A `pwrite` near the inflated size appended. It now fails with `EFBIG` (`extension::explicit_offset_at_the_inflated_size_is_too_large`).

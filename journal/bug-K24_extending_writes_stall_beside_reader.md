@@ -6,7 +6,11 @@
 
 **Cause.** A reader keeps the kernel's size true, so each extending write takes the inode lock exclusively.
 
-**Fixes that were examined in the source, and not built.**
+**Attempts.** Two builds inflated the size despite the reader, with one run each.
 
-- Inflating once writes queue comes too late: a write chooses its lock before it waits (Linux 6.12, `fs/fuse/file.c:1386`), so the first 128 stay serialized.
-- Inflating despite the reader gives that reader the wrong answers of [K1](bug-K1_statx_shows_inflated_size.md). That would trade a stall for a wrong answer.
+| Inflation | Slowest write |
+|---|--:|
+| At the writers' opens | 1.1 s |
+| At the first write | 1.5 s |
+
+Both give every reader of such a file the wrong answers of [K1](bug-K1_statx_shows_inflated_size.md). They trade a stall for a wrong answer, so they were removed. The second also comes too late for writers that start together, because a write chooses its lock before it waits (Linux 6.12, `fs/fuse/file.c:1386`).

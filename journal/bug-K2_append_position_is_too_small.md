@@ -6,8 +6,18 @@
 
 **Cause.** In Linux 6.12 the kernel takes the offset from its size before it sends the request (`fs/read_write.c:1778`), and adds the reply's length (`fs/fuse/file.c:1679`). The reply has no offset.
 
+**Failed attempt: the mount's own `lseek`, as for `io_uring`.** Before the reply to a misplaced append, the mount started `lseek` on a copy of the descriptor. That call set the true end if it found the position that the kernel had stored. Each row is one run.
+
+| Appenders on two mounts | Wrong positions before | With the `lseek` |
+|---|--:|--:|
+| 2 processes | 236 of 600 | 45 |
+| 8 processes | 994 of 2,400 | 119 |
+| 2 threads of one process | 164 of 400 | 99 |
+
+`write` stores its position after the reply (`fs/read_write.c:742`), and holds the position's mutex meanwhile if the file has a second reference (`fs/file.c:1158`), which a thread or the mount's own copy gives it. That mutex is not fair, so the program's next call overtakes the mount's. A late `lseek` could also move a position that the program has set itself. The change was removed.
+
 **Fixes that were examined in the source, and not built.**
 
-- The mount's own `lseek`, as for `io_uring`. `write` stores its position after the reply (`fs/read_write.c:742`), and holds the position's mutex meanwhile if the process has threads. That mutex is not fair, so the mount's call can follow the program's next `lseek` or `read`, and move a position that was right.
+- Stopping the thread with `ptrace` until the `lseek` has returned. Debuggers could then fail to attach to any program that appends.
 - A reservation of the end of the file. No request precedes the choice of the offset, so every mount with an `O_APPEND` descriptor would have to keep the other mounts from appending.
 - An error instead of the append. Every shared log file would then fail.

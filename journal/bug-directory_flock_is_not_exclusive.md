@@ -6,4 +6,6 @@
 
 **Cause.** The kernel sends no request. In Linux 6.12, `fuse_dir_operations` (`fs/fuse/dir.c:2201`) has neither `flock` nor `lock`, so `flock(2)` calls `locks_lock_file_wait` (`fs/locks.c:2176-2181`).
 
+**Failed attempt.** A prototype held the local lock of a directory in a mount, as the mount would on behalf of the cluster, and polled `/proc/locks` for callers. It saw a blocking `flock`. It saw none of 100 calls with `LOCK_NB`, which all failed although no program had the lock.
+
 **Why no fix is possible.** A mount could hold a local lock on behalf of another one, but it learns of a lock only by polling `/proc/locks`, after the call has returned. Holding such a lock whenever another mount has the directory open would block callers although nobody has a lock. Programs must lock a regular file.
