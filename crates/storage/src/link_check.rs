@@ -40,9 +40,14 @@ impl Driver {
             (self.target.clone(), self.replica.get_state().identity, Lane::Data(self.id.0));
         self.target.node.runtime.spawn(async move {
             let (node, start_time) = (&target.node, target.node.runtime.get_boot_time());
-            let result = node.transport.call(member.address, lane, ReadClock).await;
+            let mut result = node.transport.call(member.address, lane, ReadClock).await;
+            let retry_delay = MIN_FAILURE_DURATION.saturating_sub(node.runtime.get_boot_time() - start_time);
+            if result.is_err() && !retry_delay.is_zero() {
+                node.runtime.sleep(retry_delay).await;
+                result = node.transport.call(member.address, lane, ReadClock).await;
+            }
             target.link_checks.0.lock().remove(&member.replica);
-            if result.is_err() && node.runtime.get_boot_time() - start_time >= MIN_FAILURE_DURATION {
+            if result.is_err() {
                 let location = if drops_large_packets(node).await { primary } else { member };
                 node.problems.add_report(identity, epoch, Problem::MemberUnreachable(location));
             }

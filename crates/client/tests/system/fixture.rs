@@ -70,6 +70,8 @@ pub struct Link {
     pub silent_address: Mutex<Option<SocketAddr>>,
     /// The same for the connections that carry file data, whose messages are lost.
     pub blocked_data_addresses: Mutex<Vec<SocketAddr>>,
+    /// How long a call to any of those addresses takes.
+    pub failure_delay: Mutex<Duration>,
 }
 
 impl Link {
@@ -117,8 +119,9 @@ impl Transport for Link {
     ) -> BoxFuture<'static, Result<Frame, RpcError>> {
         let reason = "injected fault".to_owned();
         if *self.silent_address.lock() == Some(address) || self.is_blocked(address, lane) {
+            let delay = *self.failure_delay.lock();
             return Box::pin(async move {
-                sleep(SILENCE_TIMEOUT).await;
+                sleep(delay).await;
                 Err(RpcError::ConnectFailed { address, reason })
             });
         }
@@ -272,6 +275,7 @@ impl Cluster {
             interceptor: Mutex::default(),
             silent_address: Mutex::default(),
             blocked_data_addresses: Mutex::default(),
+            failure_delay: Mutex::new(SILENCE_TIMEOUT),
         })
     }
 

@@ -53,6 +53,8 @@ pub enum JobChange {
     InvalidateCopy(ArchiveCopyId),
     /// Like `Release`, but drops these objects at once, because no disk is left to commit their freeze.
     ReleaseLostObjects(ArchiveCopyId, Vec<ObjectId>),
+    /// Like `ReleaseLostObjects`, but also aborts the fill of a restripe, which lost bytes keep from ending.
+    ReleaseDuringRestripe(ArchiveCopyId, Vec<ObjectId>),
 }
 
 fn get_upload<'a>(update: &'a mut FileUpdate, copy: ArchiveCopyId) -> Result<&'a mut Upload, UpdateError> {
@@ -91,6 +93,17 @@ pub fn advance_job(transaction: &mut dyn Transaction, command: AdvanceJob) -> Re
         JobChange::Release(copy) => release_file(&mut update, migration, copy, now)?,
         JobChange::ReleaseLostObjects(copy, objects) => {
             update.record.objects.retain(|object| !objects.contains(&object.id));
+            release_file(&mut update, migration, copy, now)?
+        }
+        JobChange::ReleaseDuringRestripe(copy, objects) => {
+            if let Some(id) = update.record.get_fill().map(|fill| fill.id) {
+                let reason = "the file was released".into();
+                end_migration(&mut update, id, MigrationPhase::Aborted { reason }, now)?;
+                update.record.backing = None;
+            }
+            update.record.objects.retain(|object| !objects.contains(&object.id));
+            // All objects are frozen again, in one generation.
+            update.record.objects.iter_mut().for_each(|object| object.freeze = None);
             release_file(&mut update, migration, copy, now)?
         }
         JobChange::InvalidateCopy(copy) => update

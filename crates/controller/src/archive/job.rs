@@ -227,6 +227,9 @@ impl Job {
                 Vec::from_iter(grant.routes.extract_if(.., |route| route.is_lost).map(|route| route.object));
             self.check_appends(&grant, copy.size).await?;
             self.apply_change(match lost_objects[..] {
+                _ if self.load_record()?.are_frozen_objects_read() => {
+                    JobChange::ReleaseDuringRestripe(copy.id, lost_objects)
+                }
                 [] => JobChange::Release(copy.id),
                 _ => JobChange::ReleaseLostObjects(copy.id, lost_objects),
             })

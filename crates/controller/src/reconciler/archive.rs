@@ -113,7 +113,8 @@ impl Reconciler {
         } else if state.task.is_some() {
             return None;
         }
-        let restripe = record.get_fill().filter(|_| record.get_backing_copy().is_none());
+        let restripe =
+            record.get_fill().filter(|_| record.get_backing_copy().is_none() && !record.is_damaged());
         if let Some(earlier) = record.migration.as_ref().or(restripe).filter(|_| job == ArchiveJob::Release) {
             state.admission = Admission::Unrequested;
             return Some(WaitReason::EarlierMigration(earlier.id));

@@ -227,6 +227,29 @@ impl BackedObject {
         Ok(pieces)
     }
 
+    /// Fills what is left of the chunk `range`, whose fetch has failed for `lost_range`.
+    pub(super) async fn store_intact_parts(
+        &self,
+        range: Range<u64>,
+        lost_range: Range<u64>,
+        priority: CopyPriority,
+    ) -> Result<(), StorageError> {
+        let mut failures = vec![(range, lost_range)];
+        while let Some((range, lost_range)) = failures.pop() {
+            for part in
+                subtract_ranges(range.clone(), vec![lost_range]).into_iter().filter(|part| *part != range)
+            {
+                match self.fetch_chunk(&Chunk::default(), part.clone(), priority).await {
+                    Err(StorageError::BackingLost { range: lost_range, .. }) => {
+                        failures.push((part, lost_range))
+                    }
+                    result => self.store_pieces(result?, priority).await?,
+                }
+            }
+        }
+        Ok(())
+    }
+
     async fn fetch_ranges(
         &self,
         ranges: &[Range<u64>],

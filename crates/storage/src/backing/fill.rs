@@ -20,15 +20,20 @@ use crate::target::Target;
 /// Half of a replica's tail, which leaves the other half to clients.
 const MAX_RUNNING_BYTES: u64 = 8 * MIB;
 const MAX_RUNNING_CHUNK_COUNT: usize = 32;
+/// The fill continues after this many chunks with lost bytes, whose frozen neighbours may have no redundancy.
+const MAX_LOST_CHUNK_COUNT: usize = 1 << 16;
 /// A restore's call ends after this long, while its fetches continue. It holds credit of the leader's connection.
 const MAX_TIER_WAIT: Duration = Duration::from_secs(4);
 const TIER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The position of the fill. Every byte before the first of `chunks`, or else before `mapped_end`, is done.
+/// The position of the fill. Every byte before the first of `chunks`, or else before `mapped_end`, is done or in
+/// `lost_chunks`.
 #[derive(Default)]
 pub(super) struct FillCursor {
     /// Each with an upper bound of its data in the backing.
     chunks: VecDeque<(Range<u64>, u64)>,
+    /// In ascending order. They are tried again once all others are done.
+    lost_chunks: VecDeque<(Range<u64>, u64)>,
     mapped_end: u64,
     /// For the bandwidth limit.
     bucket: TokenBucket,
@@ -66,6 +71,13 @@ impl BackedObject {
         self.permits_inline.store(call.permits_inline, Ordering::Relaxed);
         self.was_fill_requested.store(true, Ordering::Relaxed);
         cursor.mapped_end = cursor.mapped_end.max(backed_range.start);
+        if cursor.chunks.is_empty() && cursor.mapped_end >= backed_range.end
+            || cursor.lost_chunks.len() >= MAX_LOST_CHUNK_COUNT
+        {
+            let mut chunks = std::mem::take(&mut cursor.lost_chunks);
+            chunks.append(&mut cursor.chunks);
+            cursor.chunks = chunks;
+        }
         cursor.chunks.retain(|(range, _)| !intersect_ranges(range, &backed_range).is_empty());
         let copy = self.copy_chunks(&mut cursor, call, backed_range.end);
         let result = match self.get_source().get_window() {
@@ -76,7 +88,11 @@ impl BackedObject {
             }
             None => copy.await,
         };
-        let end = cursor.chunks.front().map_or(cursor.mapped_end, |(range, _)| range.start);
+        let end = cursor
+            .lost_chunks
+            .front()
+            .or(cursor.chunks.front())
+            .map_or(cursor.mapped_end, |(range, _)| range.start);
         if end > backed_range.start {
             self.commit_fill(Mutation::AdvanceFill { end }, Generation::default()).await?;
         }
@@ -97,6 +113,7 @@ impl BackedObject {
             CreditPool::new(runtime.clone(), self.target.node.link.create_prefetch_window(MAX_RUNNING_BYTES))
         };
         let credits = cursor.credits.get_or_insert_with(create_pool).clone();
+        let mut loss = None;
         loop {
             let now = runtime.get_boot_time();
             let has_result = running.front().is_some_and(|chunk| chunk.stored.initialized());
@@ -127,8 +144,20 @@ impl BackedObject {
                     None => {}
                 }
             }
-            let Some(chunk) = running.pop_front() else { return Ok(()) };
-            chunk.stored.wait().await.clone()?;
+            let Some(chunk) = running.pop_front() else { return loss.map_or(Ok(()), Err) };
+            let result = chunk.stored.wait().await.clone();
+            if let (
+                Err(error @ StorageError::BackingLost { range: lost_range, .. }),
+                None,
+                Some((range, _)),
+            ) = (&result, self.get_source().get_window(), cursor.chunks.front())
+            {
+                self.store_intact_parts(range.clone(), lost_range.clone(), call.priority).await?;
+                cursor.lost_chunks.extend(cursor.chunks.pop_front());
+                loss.get_or_insert_with(|| error.clone());
+                continue;
+            }
+            result?;
             let size = cursor.chunks.pop_front().map_or(0, |(_, size)| size);
             // Bytes that were written or faulted in earlier were not fetched.
             let pieces = chunk.fetched.get().into_iter().flatten().flatten();
@@ -142,7 +171,7 @@ impl BackedObject {
     async fn map_chunks(self: &Arc<Self>, cursor: &mut FillCursor, end: u64) -> Result<(), StorageError> {
         let page = match self.map_source(cursor.mapped_end..end).await {
             // The copy of the next chunk succeeds if all of it has been overwritten, and else reports the loss.
-            Err(StorageError::BackingLost { .. }) if self.get_source().get_window().is_some() => {
+            Err(StorageError::BackingLost { .. }) => {
                 let chunk = self.list_chunks(cursor.mapped_end..end).next();
                 let chunk = chunk.map(|chunk| intersect_ranges(&chunk, &(cursor.mapped_end..end)));
                 MapResponse {

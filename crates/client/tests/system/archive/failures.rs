@@ -125,6 +125,27 @@ async fn a_release_is_refused_while_removed_servers_still_serve_the_file() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_release_ends_a_restripe_whose_source_is_damaged() {
+    let fixture = Fixture::start().await;
+    fixture.run_action(ArchiveAction::Archive).await.unwrap();
+    for disk in &fixture.cluster.disks {
+        for stored in stripefs_engine::Store::list_replicas(&**disk, None, usize::MAX).unwrap() {
+            disk.corrupt_range(stored.replica, 100..200);
+        }
+    }
+    let (administration, change) = (fixture.client.get_administration(), StripingChange::default());
+    administration.start_conversion(fixture.file.get_id(), change, Placement::default(), None).await.unwrap();
+    sleep_seconds(10).await;
+    assert!(fixture.file.read_at(100, 1).await.is_err());
+
+    fixture.run_action(ArchiveAction::Release).await.unwrap();
+    assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
+    sleep_seconds(60).await;
+    let status = administration.get_status().await.unwrap().data;
+    assert_eq!((status.object_count, status.damaged_file_count, status.running_migration_count), (3, 0, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_release_recovers_an_archived_file_whose_servers_are_lost() {
     let fixture = Fixture::start().await;
     fixture.run_action(ArchiveAction::Archive).await.unwrap();

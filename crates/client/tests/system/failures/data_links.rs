@@ -46,3 +46,16 @@ async fn the_backup_serves_the_unfilled_bytes_that_the_primary_cannot_fetch() {
     block_data_links(&cluster, primary);
     assert_eq!(timeout(STALL_LIMIT, file.read_at(639 * UNIT, 1)).await.unwrap(), Ok(create_data(1, 1)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_refuses_data_connections_is_replaced() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    let [primary, backup] = get_replicas(&client, &file).await;
+    let link = &cluster.server_links[primary.server.0 as usize];
+    *link.blocked_data_addresses.lock() = vec![backup.location.address];
+    *link.failure_delay.lock() = Duration::ZERO;
+    timeout(STALL_LIMIT, file.write_at(0, create_data(2, UNIT))).await.unwrap().unwrap();
+}

@@ -154,3 +154,28 @@ async fn a_rebuild_ends_once_the_lost_bytes_of_a_codeword_are_overwritten() {
     wait_until("nothing is damaged", async || setup.get_status().await.data.damaged_file_count == 0).await;
     setup.assert_redundancy(&file, 1..8).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repack_continues_after_a_lost_codeword() {
+    let setup = Setup::start(6).await;
+    let coding = Coding::Fixed(Geometry { data_count: 5, parity_count: 1 });
+    let striping = Some(Striping { coding, ..Striping::new(UNIT, StripeCount::AtMost(2)) });
+    let options = OpenOptions { striping, ..OpenOptions::for_creating(0o644) };
+    let file = setup.client.open_path(ROOT, "/file", &options).await.unwrap();
+    let offsets = (0..200).map(|index| index * UNIT);
+    for offset in offsets.clone() {
+        file.write_at(offset, create_data(1, UNIT)).await.unwrap();
+    }
+    let disk = &setup.cluster.disks[0];
+    let mut replicas = disk.list_replicas(None, usize::MAX).unwrap().into_iter().map(|stored| stored.replica);
+    disk.corrupt_range(replicas.find(|replica| disk.get_shard_info(*replica).is_ok()).unwrap(), 0..1);
+    for index in [1, 2] {
+        setup.destroy_servers(&[index]).await;
+        sleep_seconds(30).await;
+    }
+    let mut lost_count = 0;
+    for offset in offsets {
+        lost_count += u32::from(file.read_at(offset, UNIT as usize).await != Ok(create_data(1, UNIT)));
+    }
+    assert_eq!(lost_count, 1);
+}
