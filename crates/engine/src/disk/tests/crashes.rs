@@ -41,6 +41,8 @@ struct CrashTest {
     crashes_again: bool,
     preallocates: bool,
     has_shards: bool,
+    /// Otherwise the scheduling of the threads decides which segments are direct, if any.
+    forces_direct_segments: bool,
 }
 
 impl CrashTest {
@@ -49,7 +51,8 @@ impl CrashTest {
         let disk = SimulatedDisk::from_image(image);
         disk.lock_state().events = Some(Vec::new());
         disk.lock_state().unflushed_prefix = self.unflushed_prefix;
-        let store = open_without_maintenance(&disk).unwrap();
+        let threshold = if self.forces_direct_segments { 0 } else { SATURATED_FLUSH_BYTES };
+        let store = open_with_threshold(&disk, threshold).unwrap();
         let create_acknowledgement = |states: &[State]| Acknowledgement {
             durable_counter: store.get_identity().durable_counter,
             event_count: disk.lock_state().events.as_ref().unwrap().len(),
@@ -81,8 +84,10 @@ impl CrashTest {
             }
         }
         drop(store);
-        let is_long = self.round_count == CRASH_TEST.round_count;
-        assert!(!is_long || disk.lock_state().direct_file_count > 0, "the log must have direct segments");
+        assert!(
+            !self.forces_direct_segments || disk.lock_state().direct_file_count > 0,
+            "the log must have direct segments"
+        );
         let events = disk.lock_state().events.take().unwrap();
         History { states, acknowledgements, events }
     }
@@ -150,6 +155,7 @@ const CRASH_TEST: CrashTest = CrashTest {
     crashes_again: true,
     preallocates: false,
     has_shards: false,
+    forces_direct_segments: false,
 };
 
 #[test]
@@ -169,6 +175,15 @@ fn a_crash_after_any_event_leaves_a_prefix_with_every_acknowledged_change() {
     let is_copy_segment = |segment: &u64| *segment >= FIRST_COPY_SEGMENT;
     assert!(!recycled_segments.iter().all(is_copy_segment), "the log must overwrite recycled segments");
     assert!(recycled_segments.iter().any(is_copy_segment), "compaction must overwrite recycled segments");
+}
+
+#[test]
+fn a_crash_while_segments_are_direct_loses_no_change() {
+    for (seed, has_shards) in [(0, false), (1, true)] {
+        let test =
+            CrashTest { seed, has_shards, forces_direct_segments: true, crashes_again: false, ..CRASH_TEST };
+        test.check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))]).unwrap();
+    }
 }
 
 #[test]

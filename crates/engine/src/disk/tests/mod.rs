@@ -41,8 +41,15 @@ const SATURATED_FLUSH_BYTES: u64 = 12 << 10;
 
 /// Opens a store that writes checkpoints and reclaims space only when the test says so.
 fn open_without_maintenance(disk: &Arc<SimulatedDisk>) -> Result<DiskStore, OpenError> {
+    open_with_threshold(disk, SATURATED_FLUSH_BYTES)
+}
+
+fn open_with_threshold(
+    disk: &Arc<SimulatedDisk>,
+    saturated_flush_bytes: u64,
+) -> Result<DiskStore, OpenError> {
     let mut engine = Engine::recover_state(disk.open_directory(), &SMALL_CAPACITY)?;
-    engine.limits.saturated_flush_bytes = Some(SATURATED_FLUSH_BYTES);
+    engine.limits.saturated_flush_bytes = Some(saturated_flush_bytes);
     Ok(DiskStore::start_log(engine)?)
 }
 
