@@ -21,7 +21,7 @@ def run_test():
     cluster.stop_node("m0")
     cluster.stop_node("m1")
     probe = Probe(lambda: os.pread(descriptor, 4, 0))
-    time.sleep(16)
+    time.sleep(18)
     seconds = probe.get_longest_seconds()
     print(f"expected: every pread returns within 5 s; actual: the longest took {seconds} s")
     return int(seconds > 5)

@@ -76,6 +76,8 @@ fn awaits_standby(step: &Step, object: &ObjectRecord) -> bool {
     is_within_grace_period
         && object.list_standbys().filter(|standby| may_return(standby)).count() >= replacement_count
         && !object.list_standbys().any(must_be_freed)
+        // The writes since the failover have lost a copy that no standby can bring back.
+        && !object.list_standbys().any(|standby| standby.is_replacement && cluster.needs_repair(standby.target))
 }
 
 /// Returns why `replica` must copy now, if it must.

@@ -157,3 +157,18 @@ async fn reads_of_a_damaged_object_wait_while_its_restarted_primary_catches_up()
         sleep_seconds(1).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_a_replacement_ends_the_wait_for_the_standby() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    cluster.stop_server(get_replicas(&client, &file).await[1].location.address);
+    file.write_at(UNIT, create_data(2, UNIT)).await.unwrap();
+    let Ok(StripingReport::File { objects, .. }) = client.get_striping(file.get_id()).await else {
+        panic!("the file has no layout")
+    };
+    destroy_servers(&cluster, &client, &objects[0].replicas[1..2]).await;
+    assert_eq!(client.get_administration().get_status().await.unwrap().data.degraded_object_count, 0);
+}
