@@ -36,6 +36,10 @@ impl BarrierTimer {
         }
     }
 
+    pub fn extend_pause(&mut self, end: BootTime) {
+        self.pause_end = self.pause_end.max(end);
+    }
+
     /// Returns when background work that is due at `due_time` may start a generation. Other barriers cannot starve it.
     pub fn postpone_start(&self, due_time: BootTime) -> BootTime {
         let latest_time = due_time + 4 * MAX_PAUSE;

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stripefs_client::*;
+use stripefs_layout::MAX_FILE_SIZE;
 use stripefs_protocol::Frame;
-use stripefs_protocol::metadata::{MetadataRequest, SessionRequest};
+use stripefs_protocol::metadata::{HoldGeneration, MetadataRequest, SessionRequest};
 use stripefs_protocol::storage::StorageRequest;
 use stripefs_rpc::{Peer, Responder, Service};
 use tokio::time::Instant;
@@ -162,4 +163,20 @@ async fn a_seek_keeps_its_progress_in_a_new_generation() {
         _ = measure_slowest_call(truncate_file) => panic!("the seek has not ended"),
         result = file.seek_hole(1) => assert_eq!(result, Ok(Some(4 * UNIT - 9))),
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restripe_waits_for_the_hold_of_a_slow_client() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let (file, administration) = (open_striped(&client, 1).await, client.get_administration());
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    let (generation, start_time, duration) = (file.get_generation(), Instant::now(), Duration::from_secs(2));
+    administration.call(HoldGeneration { file: file.get_id(), duration }).await.unwrap();
+    let change = ComponentChange { end: MAX_FILE_SIZE, stripe_size: Some(2 * UNIT), stripe_count: None };
+    administration.start_restripe(file.get_id(), vec![change], Placement::default(), None).await.unwrap();
+    while file.get_generation() == generation {
+        tokio::time::sleep(DELAY).await;
+    }
+    assert!(start_time.elapsed() >= duration, "{:?}", start_time.elapsed());
 }

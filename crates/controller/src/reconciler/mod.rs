@@ -297,6 +297,7 @@ impl Reconciler {
             is_unsettled: false,
         };
         self.update_committed_generation(&step);
+        self.generation.barriers.extend_pause(self.controller.locks.get_generation_hold_end(self.file));
         if !self.is_proposing && step.is_due(self.proposal_backoff.next_attempt) {
             self.plan_changes(&mut step);
         }

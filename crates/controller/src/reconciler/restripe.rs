@@ -154,7 +154,9 @@ impl Reconciler {
                 return Ok(false);
             }
             let ready_time = *state.ready_time.get_or_insert(step.now);
-            if step.has_writers && !step.is_due(self.generation.barriers.postpone_start(ready_time)) {
+            let is_in_use =
+                step.has_writers || step.now < step.controller.locks.get_generation_hold_end(step.file);
+            if is_in_use && !step.is_due(self.generation.barriers.postpone_start(ready_time)) {
                 return Ok(false);
             }
             state.ready_time = None;
