@@ -29,7 +29,8 @@ impl FileSystem {
     /// Precedes the reply to an open, and to the request for an ACL.
     pub(super) async fn discard_cached_acls(&self, caller: &Caller, file: FileId) {
         let inode = self.find_inode(file).filter(|inode| inode.is_open());
-        if inode.is_none() && !self.open_directories.lock().0.contains_key(&file) {
+        let is_open = inode.is_some() || self.open_directories.lock().0.contains_key(&file);
+        if !is_open && !self.kernel_permissions.may_be_special(file) {
             return;
         }
         if !is_own_thread(caller.thread_id) {

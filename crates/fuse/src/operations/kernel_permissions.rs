@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::fs::{AtFlags, StatxFlags};
-use stripefs_client::{Attributes, FileId};
+use stripefs_client::{Attributes, FileId, FileKind};
 
 use super::FileSystem;
 use super::moved_directories::open_by_id;
@@ -28,6 +28,7 @@ type Permissions = (u16, u32, u32);
 struct Entry {
     /// `None` after a reply with other permissions, which the kernel may have discarded.
     permissions: Option<Permissions>,
+    is_file_or_directory: bool,
     refresh_lock: Weak<tokio::sync::Mutex<()>>,
 }
 
@@ -44,6 +45,7 @@ impl KernelPermissions {
     pub(super) fn record_reply(&self, attributes: &Attributes) -> bool {
         let (permissions, mut entries) = (get_permissions(attributes), self.0.lock());
         let entry = entries.entry(attributes.file).or_insert(Entry { permissions, ..Entry::default() });
+        entry.is_file_or_directory = matches!(attributes.kind, FileKind::Regular | FileKind::Directory);
         entry.permissions = permissions.filter(|_| entry.permissions == permissions);
         entry.permissions.is_some()
     }
@@ -55,6 +57,11 @@ impl KernelPermissions {
 
     fn set_permissions(&self, file: FileId, permissions: Option<Permissions>) {
         self.0.lock().entry(file).or_default().permissions = permissions;
+    }
+
+    /// Returns whether `file` may be a FIFO or a device, which the kernel opens without a request.
+    pub(super) fn may_be_special(&self, file: FileId) -> bool {
+        self.0.lock().get(&file).is_none_or(|entry| !entry.is_file_or_directory)
     }
 
     pub(crate) fn forget_inode(&self, file: FileId) {

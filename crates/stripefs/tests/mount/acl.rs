@@ -77,10 +77,14 @@ fn default_acl_is_inherited_and_replaces_the_umask() {
 fn descriptor_returns_the_acl_that_another_mount_has_set() {
     let directory = SharedDirectory::create();
     fs::write(directory.get_path(0, "file"), "").unwrap();
-    for (name, attribute) in
-        [("file", ACCESS_ACL_ATTRIBUTE), ("", ACCESS_ACL_ATTRIBUTE), ("", DEFAULT_ACL_ATTRIBUTE)]
-    {
-        let file = File::open(directory.get_path(0, name)).unwrap();
+    rustix::fs::mknodat(CWD, directory.get_path(0, "fifo"), FileType::Fifo, 0o600.into(), 0).unwrap();
+    for (name, attribute) in [
+        ("file", ACCESS_ACL_ATTRIBUTE),
+        ("fifo", ACCESS_ACL_ATTRIBUTE),
+        ("", ACCESS_ACL_ATTRIBUTE),
+        ("", DEFAULT_ACL_ATTRIBUTE),
+    ] {
+        let file = open_with_flags(&directory.get_path(0, name), libc::O_RDONLY | libc::O_NONBLOCK);
         for permissions in [5, 7] {
             set_group_acl(&directory.get_path(1, name), attribute, permissions);
             let mut value = [0; 64];
