@@ -24,6 +24,15 @@ pub fn wait_for_running_request(cluster: &TestCluster) {
 
 #[test]
 fn ring_write_takes_no_effect_after_its_process_has_exited_or_its_lock_is_released() {
+    check_exit_and_unlock(1);
+}
+
+#[test]
+fn ring_write_at_the_file_position_takes_no_effect_after_its_lock_is_released() {
+    check_exit_and_unlock(0);
+}
+
+fn check_exit_and_unlock(offset: u64) {
     run_with_cluster("defaults", |cluster| {
         let [killed, unlocked] = ["killed", "unlocked"].map(|name| cluster.open_file(0, name));
         for file in [&killed, &unlocked] {
@@ -36,7 +45,8 @@ fn ring_write_takes_no_effect_after_its_process_has_exited_or_its_lock_is_releas
         let child =
             ChildProcess::start_blocked(SYS_io_uring_enter, || _ = write_with_ring(&killed, 0, b"new", 0));
         let file = unlocked.try_clone().unwrap();
-        let writer = spawn_blocked_thread(SYS_io_uring_enter, move || write_with_ring(&file, 0, b"new", 0));
+        let writer =
+            spawn_blocked_thread(SYS_io_uring_enter, move || write_with_ring(&file, offset, b"new", 0));
         wait_for_running_request(cluster);
         let unlock =
             std::thread::spawn(move || control_lock(&unlocked, F_OFD_SETLK, F_UNLCK, 0..0).map(|_| unlocked));
