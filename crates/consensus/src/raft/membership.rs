@@ -11,10 +11,10 @@ use openraft::async_runtime::watch::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
 use tokio::time::sleep;
 
-use super::leadership::{Leadership, POLL_INTERVAL, get_lag, is_reachable};
+use super::leadership::{Leadership, POLL_INTERVAL, count_matched_entries, get_lag, is_reachable};
 use super::message::ProbeReply;
 use super::replica::Replica;
-use super::{Metrics, NodeId, Raft};
+use super::{CommandBatch, Metrics, NodeId, Raft};
 use crate::ConsensusError;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
@@ -22,6 +22,8 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_PROMOTION_LAG: u64 = 16;
 /// `Add` gives up on a learner that is unreachable for this long.
 const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A change is refused unless a majority of the resulting voters flushes a new entry within this time.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(4);
 
 fn get_metrics(raft: &Raft) -> Metrics {
     raft.metrics().borrow_watched().clone()
@@ -216,8 +218,25 @@ impl Replica {
                 voters.len()
             )));
         }
+        self.check_flushes(raft, &voters).await?;
         tracing::info!(?voters, "changing the metadata voters");
         self.commit_change(raft, ChangeMembers::ReplaceAllVoters(voters)).await
+    }
+
+    /// A replica with a hung disk still answers probes.
+    async fn check_flushes(&self, raft: &Raft, voters: &BTreeSet<NodeId>) -> Result<(), ConsensusError> {
+        let written = raft.client_write(CommandBatch(Vec::new())).await.map_err(|_| self.create_error())?;
+        let has_quorum = |metrics: &Metrics| {
+            let has_flushed =
+                |id: &&NodeId| count_matched_entries(metrics, **id) > Some(written.log_id.index);
+            2 * voters.iter().filter(has_flushed).count() > voters.len()
+        };
+        raft.wait(Some(FLUSH_TIMEOUT)).metrics(has_quorum, "flush an entry").await.map(drop).map_err(|_| {
+            ConsensusError::InvalidMembership(format!(
+                "no quorum of the {} remaining voters has flushed a log entry within {FLUSH_TIMEOUT:?}",
+                voters.len()
+            ))
+        })
     }
 
     async fn commit_change(

@@ -125,3 +125,15 @@ async fn a_learner_is_promoted_only_once_it_has_applied_the_log() {
     drop(guard);
     addition.await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removal_whose_quorum_needs_a_follower_that_flushes_nothing_is_refused() {
+    let cluster = Cluster::start(3).await;
+    let [leader, follower, stalled] = cluster.wait_for_roles().await;
+    cluster.network.lock().blocked_data.extend([(leader, stalled), (follower, stalled)]);
+    let removal =
+        cluster.stores[&leader].change_membership(Remove { id: cluster.stores[&follower].get_node_id() });
+    let result = tokio::time::timeout(8 * OBSERVATION_TIME, removal).await;
+    assert!(matches!(result, Ok(Err(_))), "{result:?}");
+    cluster.commit_command("key=x").await;
+}
