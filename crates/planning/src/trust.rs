@@ -24,7 +24,7 @@ pub fn assess_disk(
     member: &Replica,
 ) -> DiskTrust {
     let lineage = &cluster.get_target(member.target).lineage;
-    if cluster.is_omitted(member.target) {
+    if cluster.is_lost(member.target) {
         DiskTrust::Lost
     } else if is_unproven(cluster, member.target, write_set) {
         // In both cases the object had no writer when the disk's last process ended, and with it `write_set`.
@@ -49,7 +49,7 @@ pub fn can_fence_write_set(
     is_present: impl Fn(&Replica) -> bool,
 ) -> bool {
     let members: Vec<_> =
-        object.list_replicas(write_set).filter(|member| !cluster.is_omitted(member.target)).collect();
+        object.list_replicas(write_set).filter(|member| !cluster.is_lost(member.target)).collect();
     let present: Vec<_> = members.iter().filter(|member| is_present(member)).collect();
     match present[..] {
         [member] if members.len() > 1 => !matches!(

@@ -281,7 +281,7 @@ impl OpenFile {
                 retry.reset(self.context.runtime.get_boot_time());
                 return Ok(());
             }
-            self.check_object_loss(object, (!is_stale).then_some(route.epoch)).await?;
+            self.check_object_loss(object, view, is_stale).await?;
             self.record_failure(retry, object, &error)?;
             let has_changed = |current: &LayoutView| {
                 if is_stale {
@@ -306,17 +306,22 @@ impl OpenFile {
         }
     }
 
-    /// Fails if no wait can end, because `object` or one that a layout change needs has no copy left. The primary of a
-    /// later epoch than `failed_epoch` is tried first, since it may have a part of the object.
+    /// Fails if no wait can end, because `object` or one that a layout change needs has no copy left. A later epoch
+    /// or generation than that of `failed_view` is tried first, since the primary may have a part of the object.
     async fn check_object_loss(
         self: &Arc<Self>,
         object: ObjectId,
-        failed_epoch: Option<stripefs_layout::Epoch>,
+        failed_view: &LayoutView,
+        is_stale: bool,
     ) -> Result<()> {
+        let failed_epoch = failed_view.get_object(object)?.route.epoch;
         let is_lost = |view: &LayoutView| {
-            view.get_object(object).is_ok_and(|object| {
-                object.route.is_lost && failed_epoch.is_none_or(|epoch| epoch == object.route.epoch)
-            })
+            let has_changed = |epoch| match is_stale {
+                true => view.get_generation() > failed_view.get_generation(),
+                false => epoch != failed_epoch,
+            };
+            view.get_object(object)
+                .is_ok_and(|object| object.route.is_lost && !has_changed(object.route.epoch))
         };
         let has_failed =
             matches!(self.refresh.lock().error, Some(Error::Metadata(MetadataError::ObjectLost { .. })));

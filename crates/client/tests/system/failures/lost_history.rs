@@ -5,6 +5,7 @@ use std::time::Duration;
 use stripefs_client::*;
 use stripefs_engine::MemoryStore;
 use stripefs_protocol::metadata::{ReplicaReport, ServerState, SetServerState};
+use stripefs_protocol::storage::StorageRequest;
 
 use crate::fixture::*;
 use crate::scrub::get_replicas;
@@ -116,7 +117,7 @@ async fn rebuild_from_corrupt_copy(cluster: &mut Cluster, client: &Client) -> (s
 #[tokio::test(start_paused = true)]
 async fn a_rebuilt_copy_serves_all_but_the_corrupt_bytes_of_its_source() {
     let mut cluster = Cluster::start().await;
-    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let (client, link) = cluster.start_client(WaitPolicy::Forever);
     let (file, mut index) = rebuild_from_corrupt_copy(&mut cluster, &client).await;
     // The second round reads a copy of the rebuilt copy.
     for disk_id in [101, 102] {
@@ -129,6 +130,16 @@ async fn a_rebuilt_copy_serves_all_but_the_corrupt_bytes_of_its_source() {
         );
         assert_eq!(file.seek_hole(0).await, Ok(Some(8 * UNIT)));
         assert_lost(&file, intact_length).await;
+        let other_file = open_striped(&cluster.start_client(WaitPolicy::Forever).0, 1).await;
+        // The write is sent before the new generation, and arrives after it.
+        link.set_interceptor(|request| match request {
+            Request::Storage(StorageRequest::Mutate(_)) => Fault::Delay(Duration::from_millis(100)),
+            Request::Storage(_) => Fault::None,
+            Request::Metadata(_) => Fault::Delay(Duration::from_millis(300)),
+        });
+        let results = tokio::join!(file.write_at(0, create_data(1, 1)), other_file.set_size(8 * UNIT));
+        assert_eq!((results.0.err(), results.1.err()), (None, None));
+        link.clear_interceptor();
         let Ok(StripingReport::File { objects, .. }) = client.get_striping(file.get_id()).await else {
             panic!("the file has no layout")
         };

@@ -119,7 +119,7 @@ async fn a_disk_that_is_still_being_opened_is_not_lost() {
     let (client, _) = cluster.start_client(WaitPolicy::Forever);
     let _file = create_file(&client, "/file", [0, 1], 10).await;
     sleep_seconds(1).await;
-    let [disk, _] = crash_servers(&cluster);
+    let [disk, late_disk] = crash_servers(&cluster);
     for index in [0, 1] {
         let other_disk = MemoryStore::new(100 + index as u128);
         cluster.restart_server_with(index, other_disk, |_, options| options.has_pending_targets = true).await;
@@ -127,5 +127,8 @@ async fn a_disk_that_is_still_being_opened_is_not_lost() {
     assert_eq!(read_path(&cluster, "/file").await, None);
     assert_eq!(client.get_administration().get_status().await.unwrap().data.damaged_file_count, 0);
     cluster.restart_server(0, disk).await;
+    // Only the other disk can prove that this one was not rolled back.
+    assert_eq!(read_path(&cluster, "/file").await, None);
+    cluster.restart_server(1, late_disk).await;
     assert_eq!(read_path(&cluster, "/file").await, Some(vec![(1, 10)]));
 }
