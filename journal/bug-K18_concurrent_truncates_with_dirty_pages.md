@@ -10,6 +10,7 @@
 still cause the wait of 3.5 s.
 
 Such a store also blocked the invalidation after a lost lease, so the later pages of the file stayed for as long as the truncate waited in an outage.
+An independent tester (a model) found that too, as `truncate_keeps_stale_mapping_on_cut_mount`.
 The worker now drops the pages around it [as the cleaner does](bug-K5_stopped_mount_shows_old_bytes.md), with the same limits.
 
 **What remains.** That wait, which is below the limit of 5 s. A store to a cached page sends no request (`fuse_page_mkwrite` in fs/fuse/file.c), so the mount cannot

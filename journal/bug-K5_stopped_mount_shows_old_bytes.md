@@ -11,6 +11,7 @@ worker has replaced, and when the supervisor dies.
 
 An invalidation stops at the first dirty or locked page, so at first the later pages stayed. The cleaner now divides each range that is still blocked after
 10 ms into 16, down to single pages. A thread that waits for a dirty page keeps it locked and unmapped, so a load from it waits.
+A reviewer exhausted the threads with 96 files (`stopped_mount_with_many_files_shows_old_bytes`), since each took 12 divisions. The first parts now grow geometrically.
 
 **What remains.** At most 1,024 such threads run, so with hundreds of dirty pages some others stay. `sendfile` of a dirty page takes no lock, and the size stays as it was.
 

@@ -11,7 +11,8 @@ exited with its connection.
 **First attempt.** The worker stored deferred pages before it exited. That stays, but `munmap` still returned early on a healthy cluster.
 
 **Fix.** While a page has a lease, its write-back is answered only once it is stored. That includes the rest of a previous worker's lease. If pages arrive
-one by one, the mount calls `sync_file_range` on the next 8 MiB, so the invalidation finds those clean. A wrong guess now only writes pages back early.
+one by one, the mount calls `sync_file_range` on the next 2,048 cached pages, so the invalidation finds those clean. A wrong guess now only writes pages back early.
+The first version took the next 8 MiB, so a reviewer's `mmap` behind 40,000 distant pages took 13 s (`mmap_stalls_behind_distant_pages`); it now takes 2.3 s.
 A change of the modification time writes back the older stores first.
 
 | Seconds until the call has returned and the stores are synced, one run each on four busy cores | Deferral | Bulk write-back |

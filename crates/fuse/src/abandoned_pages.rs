@@ -21,7 +21,7 @@ use crate::kernel_inode::PageState;
 const INVALIDATION_CODE: i32 = 2;
 /// The size of `fuse_out_header` and `fuse_notify_inval_inode_out`.
 const MESSAGE_SIZE: u32 = 40;
-/// Twelve divisions lead from a whole file to one page, well within `PAGE_LEASE_MARGIN`.
+/// At most 13 divisions lead from a whole file to one page, well within `PAGE_LEASE_MARGIN`.
 const DIVISION_INTERVAL: Duration = Duration::from_millis(10);
 const PART_COUNT: u64 = 16;
 /// Bounds the threads for parts, so that the mount can still start processes.
@@ -36,14 +36,17 @@ fn invalidate_range(device: BorrowedFd, file: FileId, range: Range<u64>) {
     _ = rustix::io::write(device, &message);
 }
 
-/// Returns no part of a single page.
+/// Returns no part of a single page. The parts of a whole file grow geometrically, so a small file needs few divisions.
 fn divide_blocked_range(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    let length = range.end - range.start;
-    let part_size = (length / PART_COUNT).max(rustix::param::page_size() as u64);
-    range
-        .step_by(part_size as usize)
-        .filter(move |_| part_size < length)
-        .map(move |start| start..start + part_size)
+    let (length, page_size) = (range.end - range.start, rustix::param::page_size() as u64);
+    let get_part = move |start: u64| {
+        let size = match length {
+            MAX_FILE_SIZE => start * (PART_COUNT - 1),
+            _ => (length / PART_COUNT).next_power_of_two(),
+        };
+        (start < range.end && length > page_size).then(|| start..range.end.min(start + size.max(page_size)))
+    };
+    std::iter::successors(get_part(range.start), move |part| get_part(part.end))
 }
 
 /// Returns once all pages of `files` are dropped.
@@ -84,4 +87,21 @@ pub fn drop_abandoned_pages(memory: &Observer, device: BorrowedFd) -> io::Result
         BTreeSet::from_iter(states.iter().filter_map(PageState::find_cached_file)),
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn number_of_divisions_grows_with_the_offset_of_the_blocked_page() {
+        let page_size = rustix::param::page_size() as u64;
+        for (offset, max_division_count) in [(0, 1), (100 * page_size, 3), (MAX_FILE_SIZE - page_size, 13)] {
+            let find_part =
+                |range: &Range<u64>| divide_blocked_range(range.clone()).find(|part| part.contains(&offset));
+            let ranges = Vec::from_iter(std::iter::successors(Some(0..MAX_FILE_SIZE), find_part).skip(1));
+            assert_eq!(ranges.last(), Some(&(offset..offset + page_size)));
+            assert!(ranges.len() <= max_division_count, "offset={offset}: {ranges:?}");
+        }
+    }
 }

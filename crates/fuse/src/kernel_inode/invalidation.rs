@@ -10,8 +10,9 @@ use stripefs_protocol::page_lease::WHOLE_FILE;
 use tokio::sync::Semaphore;
 
 use super::KernelInode;
+use super::last_page::REFRESH_POLL_INTERVAL;
 use super::pages::ListedRange;
-use super::state::{INFLATED_SIZE, PARK_TIMEOUT};
+use super::state::{CacheState, INFLATED_SIZE, PARK_TIMEOUT};
 
 /// Well below the time for which other mounts wait past the end of a lease.
 const LOST_LEASE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -59,6 +60,7 @@ impl KernelInode {
         let may_shrink = matches!(extent, ChangeExtent::Truncate { .. });
         let create_cleanup = || Box::pin(self.clone().handle_failed_change(range.clone(), may_shrink));
         let result = self.context.client.run_with_cleanup(self.file, change, || create_cleanup()).await;
+        self.discard_last_page(&range, None);
         if result.is_err() {
             create_cleanup().await;
         }
@@ -145,13 +147,22 @@ impl KernelInode {
         let inode = self.clone();
         let invalidation = tokio::spawn(async move { inode.invalidate_unlocked_pages().await });
         _ = tokio::time::timeout(LOST_LEASE_TIMEOUT, invalidation).await;
-        let is_readable = self.pages.lock().has_writable_mapping();
-        self.change_state(|state| {
-            if state.begin_unleased_period(is_readable, Instant::now()) {
+        let start_time = Instant::now();
+        let try_inflate = |state: &mut CacheState| {
+            let pages = self.pages.lock();
+            // The reads for which a refresh waits could not end at an inflated size.
+            if pages.refresh_call_count > 0 && start_time.elapsed() < LOST_LEASE_TIMEOUT {
+                return false;
+            }
+            if state.begin_unleased_period(pages.has_writable_mapping(), Instant::now()) {
                 // It fails only if the kernel has no such inode.
                 _ = self.context.connection.raise_size(self.file, INFLATED_SIZE);
             }
-        });
+            true
+        };
+        while !self.change_state(try_inflate) {
+            tokio::time::sleep(REFRESH_POLL_INTERVAL).await;
+        }
     }
 
     /// Drops all pages, without waiting behind one whose read or write-back cannot reach the cluster.

@@ -14,6 +14,7 @@ mod deferred_pages;
 mod eviction;
 mod growth;
 mod invalidation;
+mod last_page;
 mod mapped_buffers;
 mod page_copies;
 mod page_recovery;

@@ -176,10 +176,15 @@ impl PageCopies {
         offsets.next().zip(offsets.next_back()).map_or(0..0, |(first, last)| first..last)
     }
 
+    /// Returns the end of the next `count` copies from `start` on.
+    pub(super) fn find_end(&self, start: u64, count: usize) -> Option<u64> {
+        Some(self.entries.range(start..).take(count).last()?.0 + self.page_size as u64)
+    }
+
     /// Chooses up to `count` copies, in a cycle through the file.
     pub(super) fn begin_eviction(&mut self, count: usize) -> Option<Eviction> {
         let start = *self.entries.range(self.eviction_offset..).chain(&self.entries).next()?.0;
-        let end = self.entries.range(start..).take(count).last()?.0 + self.page_size as u64;
+        let end = self.find_end(start, count)?;
         self.eviction_offset = end;
         Some(Eviction { range: start..end, serial_number: get_last_serial_number() })
     }
@@ -215,6 +220,13 @@ mod tests {
         assert_eq!(compare_pages(4, b"abcdef\0\0\0\0"), []);
         assert_eq!(compare_pages(4, b"AbcDEf\0!\0"), [0..1, 3..5, 7..8]);
         assert_eq!(compare_pages(0, b"\0\0\0\0abc\0"), [0..4, 7..8]);
+    }
+
+    #[test]
+    fn end_of_the_next_copies_ignores_the_distance_between_them() {
+        let (store, mut copies) = create_copies();
+        copies.record_fill(&store, 1 << 40..(1 << 40) + 8, &Bytes::new(), None);
+        assert_eq!([12, 1 << 41].map(|start| copies.find_end(start, 2)), [Some((1 << 40) + 4), None]);
     }
 
     #[test]

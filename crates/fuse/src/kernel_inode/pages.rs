@@ -7,6 +7,7 @@ use std::time::Instant;
 use stripefs_client::{Bytes, File, FileId, PageLeaseLevel};
 use stripefs_layout::intersect_ranges;
 
+use super::last_page::LastPage;
 use super::page_copies::PageCopies;
 use super::page_recovery::PersistentPageState;
 use super::write_backs::WriteBacks;
@@ -32,6 +33,11 @@ pub(super) struct Pages {
     pub(super) swept_ranges: Vec<Range<u64>>,
     /// The kernel's size, while a step raises it.
     pub(super) growth_offset: Option<u64>,
+    pub(super) last_page: Weak<LastPage>,
+    /// The handle of the latest page read.
+    pub(super) last_reader: Weak<OpenFile>,
+    /// The calls of refreshes that are in the kernel, where they can wait for a page.
+    pub(super) refresh_call_count: usize,
 }
 
 impl Pages {
@@ -47,6 +53,9 @@ impl Pages {
             parked_ranges: Vec::new(),
             swept_ranges: Vec::new(),
             growth_offset: None,
+            last_page: Weak::new(),
+            last_reader: Weak::new(),
+            refresh_call_count: 0,
         }
     }
 
@@ -158,20 +167,44 @@ impl KernelInode {
     pub(crate) async fn read_pages(
         self: &Arc<Self>,
         caller: Thread,
-        file: &File,
+        handle: &Arc<OpenFile>,
         offset: u64,
         length: usize,
     ) -> Result<Bytes> {
         let range = offset..offset.saturating_add(length as u64);
         let _locked_range = self.lock_range(range.clone());
         let start_time = Instant::now();
+        self.pages.lock().last_reader = Arc::downgrade(handle);
         self.change_state(|state| state.begin_page_read(start_time));
         let _read = PendingRead(self, start_time);
-        let lease = self.lease.get().ok_or(fuser::Errno::EBADF)?;
         self.pages.lock().persistent_state.set_has_pages(&self.context.store, true);
+        let (data, loss_count) = tokio::select! {
+            biased;
+            result = self.fetch_pages(caller, &handle.file, range.clone()) => result?,
+            result = self.read_last_page(&range) => result?,
+        };
+        let mut pages = self.pages.lock();
+        // Only `read_last_page` overtakes a deferred write-back, which needs the old copy and then records the same data.
+        if pages.has_writable_mapping() && !pages.write_backs.deferred_pages.has_page(&range, u64::MAX) {
+            pages.copies.record_fill(&self.context.store, range, &data, loss_count);
+            drop(pages);
+            self.limit_page_copies();
+        }
+        Ok(data)
+    }
+
+    /// Returns the data once the kernel's size suits it, with the lease's count of losses before it was read.
+    async fn fetch_pages(
+        self: &Arc<Self>,
+        caller: Thread,
+        file: &File,
+        range: Range<u64>,
+    ) -> Result<(Bytes, Option<u64>)> {
+        let (offset, length) = (range.start, (range.end - range.start) as usize);
+        let lease = self.lease.get().ok_or(fuser::Errno::EBADF)?;
         self.wait_for_deferred_pages(range.clone()).await;
         let (mut last_check, mut has_waited) = (None, false);
-        let (data, loss_count) = loop {
+        loop {
             self.wait_for_growth(&range).await;
             let level = self.pages.lock().get_lease_level();
             let loss_count = file.get_page_loss_count();
@@ -192,16 +225,9 @@ impl KernelInode {
             });
             let check = (excess_count, data.len() == length);
             if !is_too_large || last_check.replace(check) == Some(check) {
-                break (data, loss_count);
+                return Ok((data, loss_count));
             }
             self.park_read(caller, range.clone(), data.len()).await?;
-        };
-        let mut pages = self.pages.lock();
-        if pages.has_writable_mapping() {
-            pages.copies.record_fill(&self.context.store, range, &data, loss_count);
-            drop(pages);
-            self.limit_page_copies();
         }
-        Ok(data)
     }
 }

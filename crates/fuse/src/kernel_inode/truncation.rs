@@ -12,6 +12,7 @@ use rustix::fs::Statx;
 
 use super::KernelInode;
 use super::connection::OwnCall;
+use super::last_page::LastPage;
 use super::state::{CacheState, LOCK_TIMEOUT, PARK_TIMEOUT};
 
 static NEXT_CALL_ID: AtomicU64 = AtomicU64::new(1);
@@ -21,10 +22,14 @@ impl KernelInode {
     pub(super) fn start_refresh_call(
         self: &Arc<Self>,
         call: OwnCall,
+        last_page: Option<Arc<LastPage>>,
     ) -> impl Future<Output = io::Result<Statx>> + use<> {
         let (inode, id) = (self.clone(), NEXT_CALL_ID.fetch_add(1, Ordering::Relaxed));
+        self.pages.lock().refresh_call_count += 1;
         let task = tokio::spawn(async move {
             let status = inode.context.connection.query_cached_status(OwnCall { id, ..call }).await;
+            drop(last_page);
+            inode.pages.lock().refresh_call_count -= 1;
             let size = inode.state.lock().find_truncation(id);
             if let Some(size) = size {
                 inode.invalidate_pages(size..u64::MAX).await;

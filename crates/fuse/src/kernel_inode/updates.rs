@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout, timeout_at};
 
 use super::connection::{Connection, OwnCall};
+use super::last_page::LastPage;
 use super::state::{CacheState, INFLATED_SIZE, Step};
 use super::{KernelInode, Result, Version};
 use crate::convert::to_errno;
@@ -191,20 +192,29 @@ impl KernelInode {
     async fn refresh_attributes(self: &Arc<Self>) -> Result<()> {
         let attributes = self.query_attributes().await?;
         if self.wait_for_truncations(attributes.size).await {
-            return self.apply_attributes(attributes).await;
+            let last_page = Box::pin(self.fetch_last_page(attributes.size)).await;
+            return self.apply_attributes(attributes, last_page).await;
         }
         // The size was inflated again while an earlier refresh waits for a parked read. That refresh's size
         // releases the read, and the next update raises it.
-        let has_parked_reads = self.pages.lock().has_parked_reads();
-        if has_parked_reads && self.state.lock().may_be_inflated() {
+        let is_deadlocked = {
+            let pages = self.pages.lock();
+            pages.has_parked_reads() && pages.refresh_call_count > 0
+        };
+        if is_deadlocked && self.state.lock().may_be_inflated() {
             let size = self.state.lock().limit_to_truncations(attributes.size);
-            self.apply_attributes(Attributes { size, ..attributes }).await?;
+            tracing::warn!(file = %self.file, size, "a refresh has outlasted its lease, so the kernel gets an old size");
+            self.apply_attributes(Attributes { size, ..attributes }, None).await?;
         }
         self.state.lock().restart_update();
         Ok(())
     }
 
-    async fn apply_attributes(self: &Arc<Self>, attributes: Attributes) -> Result<()> {
+    async fn apply_attributes(
+        self: &Arc<Self>,
+        attributes: Attributes,
+        last_page: Option<Arc<LastPage>>,
+    ) -> Result<()> {
         let old_size = self.state.lock().get_min_size().filter(|size| *size < attributes.size);
         let growth = OptionFuture::from(old_size.map(|size| self.begin_growth(size))).await;
         let refresh = Arc::new(());
@@ -219,7 +229,7 @@ impl KernelInode {
         let mut calls = FuturesUnordered::new();
         while self.state.lock().get_refresh_size(attributes.size).is_some() {
             if calls.len() < MAX_REFRESH_CALL_COUNT {
-                calls.push(self.start_refresh_call(call.clone()));
+                calls.push(self.start_refresh_call(call.clone(), last_page.clone()));
             }
             match timeout(REFRESH_CALL_TIMEOUT, calls.next()).await {
                 Ok(Some(Ok(status))) => {
@@ -310,6 +320,7 @@ impl KernelInode {
         if recall.is_lost {
             self.handle_lost_lease().await;
         } else {
+            self.wait_for_last_page_release(&recall.ranges).await;
             self.invalidate_ranges(&recall.ranges).await;
         }
         if recall.is_lost || recall.size.is_some() || recall.truncate_offset.is_some() {

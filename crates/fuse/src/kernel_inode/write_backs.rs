@@ -25,8 +25,8 @@ use crate::handles::OpenFile;
 /// Bounds the time from the reply for one page to the request for the next, within one invalidation.
 const SERIAL_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CONCURRENT_BATCH_COUNT: usize = 64;
-/// How far a bulk write-back precedes an invalidation. The recall of another range may wait behind that much data.
-const BULK_WRITE_BACK_SIZE: u64 = 8 << 20;
+/// The cached pages by which a bulk write-back precedes an invalidation. The recall of another range may wait behind them.
+const BULK_WRITE_BACK_PAGE_COUNT: usize = 2048;
 
 /// Before Linux 6.16, a page's write-back ends before its request is sent, so neither `sync_file_range` nor `munmap`
 /// waits for it.
@@ -88,6 +88,7 @@ impl KernelInode {
     pub(crate) async fn write_back_pages(self: &Arc<Self>, offset: u64, data: Bytes) -> Result<()> {
         let range = offset..offset.saturating_add(data.len() as u64);
         let (data, arrival_time) = (self.restore_zeroed_bytes(offset, data), Instant::now());
+        self.update_last_page(&range, &data);
         let is_single_page = data.len() <= rustix::param::page_size();
         if is_single_page {
             let is_serial = self.pages.lock().write_backs.continues_invalidation(offset);
@@ -127,9 +128,12 @@ impl KernelInode {
 
     /// Makes the kernel send the dirty pages after `offset` at once, so that an invalidation finds them clean.
     async fn start_bulk_write_back(self: Arc<Self>, offset: u64) {
-        if let Ok(call) = self.build_passive_call().await {
+        let end = self.pages.lock().copies.find_end(offset, BULK_WRITE_BACK_PAGE_COUNT);
+        if let Some(end) = end
+            && let Ok(call) = self.build_passive_call().await
+        {
             // After a failure the invalidation writes the pages back itself.
-            _ = self.context.connection.start_write_back(call, offset..offset + BULK_WRITE_BACK_SIZE).await;
+            _ = self.context.connection.start_write_back(call, offset..end).await;
         }
         self.pages.lock().write_backs.is_starting_bulk_write_back = false;
     }
@@ -248,6 +252,7 @@ impl KernelInode {
                 }
             }),
         };
+        self.discard_last_page(&range, Some(arrival_time));
         let mut pages = self.pages.lock();
         pages.write_backs.running_count -= 1;
         let Err(error) = result else {

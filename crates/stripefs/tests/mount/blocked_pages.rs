@@ -1,5 +1,6 @@
 //! Pages that an invalidation cannot drop yet delay no other page.
 
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,5 +76,35 @@ fn blocked_invalidations_leave_a_thread_for_the_refresh() {
         drop(pause);
         wait_until("all pages are read", || readers.iter().all(|reader| reader.is_finished()));
         assert!(read_with_sendfile(&file, 0, READ_COUNT * PAGE_SIZE) == vec![1; READ_COUNT * PAGE_SIZE]);
+    });
+}
+
+/// The refresh waits for those reads, and until it ends the kernel cannot get a later size.
+#[test]
+fn reads_that_block_a_refresh_end_in_a_second_outage() {
+    run_with_cluster("defaults", |cluster| {
+        let files = Vec::from_iter((0..32).map(|index| {
+            let [writer, reader] =
+                [0, 1].map(|mount_index| cluster.open_file(mount_index, &index.to_string()));
+            writer.write_all_at(&[1; 100], 0).unwrap();
+            (writer, Arc::new(reader))
+        }));
+        let pause = pause_storage_servers(cluster);
+        let readers = Vec::from_iter(files.iter().map(|(_, file)| {
+            let file = file.clone();
+            std::thread::spawn(move || fadvise(&file, 0, std::num::NonZero::new(1), Advice::WillNeed))
+        }));
+        let are_all_inflated = || files.iter().all(|(_, file)| is_inflated(file));
+        wait_until("all leases are lost", are_all_inflated);
+        drop(pause);
+        wait_until("a refresh has lowered a size", || (0..20_000).any(|_| !are_all_inflated()));
+        let pause = pause_storage_servers(cluster);
+        let refreshed =
+            Vec::from_iter(files.iter().zip(&readers).filter(|((_, file), _)| !is_inflated(file)));
+        wait_until("the reads of the refreshed files end", || {
+            refreshed.iter().all(|(_, reader)| reader.is_finished())
+        });
+        drop(pause);
+        readers.into_iter().for_each(|reader| reader.join().unwrap().unwrap());
     });
 }
