@@ -20,7 +20,8 @@ has its lease, and attempts that are already on their way.
 | Discard single bytes instead of runs | A later write that leaves some bytes equal would be mixed with the store. |
 | Discard without an error | On a stopped mount a store can follow the other write, and looks the same. |
 
-**What remains.** A later write that leaves a whole run exactly as it was before the store is not detected.
+**What remains.** A later write that leaves a whole run exactly as it was before the store is not detected (`late_store_replaces_equal_write`). A comparison of
+the extents' sequences was examined and not built. An extent does not name its writer, and a merged write-back renews the bytes between its runs, so correct stores would be discarded.
 
 **Test.** `page_leases::a_late_write_back_keeps_a_later_write_and_reports_the_discarded_store`.
 

@@ -17,7 +17,14 @@ Avoiding invalidations is not enough: `fuse_file_mmap` (fs/fuse/file.c) calls `i
 
 **What remains.** Other pins are not repaired: AIO, `io_uring`, 32-bit callers, callers that the mount may not trace, `O_DIRECT` reads from other file
 systems or mounts, and RDMA. `invalidate_inode_pages2_range` (mm/truncate.c) ignores a page's reference count, and FUSE has no callback that could
-refuse.
+refuse. `asynchronous_read_into_mapping_is_lost` shows it. These options were examined against the source, and none was built:
+
+| Option | Why it fails |
+|---|---|
+| Store through the mapping for AIO too | The control block can be gone once `io_submit` has returned. |
+| Take the address from an `io_uring` entry | If its slot was reused, a completed entry can match, and the store would corrupt that buffer. |
+| Keep each dropped page in a pipe, and store its later changes | The mapping shows the old bytes when the read completes, which the mount does not learn for another file system. |
+| Fail the page's write-back | `fuse_launder_folio` ignores that error. |
 
 **Test.** `mappings::read_into_a_mapping_survives_the_invalidation_of_another_mmap`, `mappings::open_keeps_the_pages_of_a_mapping`,
 `page_leases::a_new_epoch_recalls_no_page_that_nobody_has_changed`.

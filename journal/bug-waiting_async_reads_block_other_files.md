@@ -9,6 +9,6 @@
 **Fix.** The limit is 8,192. That many waiting requests still block the others: the kernel has one queue, and no reply makes it repeat a request
 later.
 
-**Test.** The reproducer only.
+**Test.** The control of the expected-failure case `full_background_queue_blocks_other_files`, with 4,096 reads.
 
 **Cost.** The mount holds the data of up to 8,192 asynchronous writes.
