@@ -239,6 +239,9 @@ impl Thread {
         }
         // The appends of a thread that is not blocked have most likely completed. Alone, they leave the call unknown.
         entries.retain(|entry| is_blocked || !is_append(entry));
+        if own_call.is_none() && entries.iter().all(|entry| entry.is_past_buffers) {
+            return None;
+        }
         merge_calls(own_call.into_iter().chain(entries.into_iter().map(|entry| entry.call)))
     }
 

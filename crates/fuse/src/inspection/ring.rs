@@ -49,6 +49,8 @@ pub(crate) struct RingEntry {
     pub(crate) ends_with_request: bool,
     /// The entry fits one request, but has another length. Only a size limit or a bad buffer explains that.
     pub(crate) has_other_length: bool,
+    /// The entry is a vectored write that ends before the request, unless the program has changed its array.
+    pub(crate) is_past_buffers: bool,
     pub(crate) id: EntryId,
 }
 
@@ -152,18 +154,18 @@ impl RawEntry {
             }
             distance => distance.is_some(),
         };
+        // The program may have reused its array of buffers.
+        let may_contain_offset = |start| is_vectored && start <= transfer.offset || contains_offset(start);
+        let is_append = self.flags & libc::RWF_APPEND != 0;
         let has_offset = match self.offset {
-            _ if self.flags & libc::RWF_APPEND != 0 => true,
+            _ if is_append => true,
             POSITION_OFFSET => {
                 transfer.is_at_old_position
                     || descriptor.is_none_or(|descriptor| {
-                        // The program may have reused its array of buffers.
-                        let is_match =
-                            |start| is_vectored && start <= transfer.offset || contains_offset(start);
-                        thread.find_position(descriptor).is_some_and(is_match)
+                        thread.find_position(descriptor).is_some_and(may_contain_offset)
                     })
             }
-            start => contains_offset(start),
+            start => may_contain_offset(start),
         };
         has_offset.then_some(())?;
         // The kernel ends a request early only if it has no page left. Each buffer can have two partial pages.
@@ -183,6 +185,10 @@ impl RawEntry {
             uses_position: self.offset == POSITION_OFFSET,
             ends_with_request,
             has_other_length: !is_vectored && !has_parallel_requests && transfer.length != buffer.length,
+            is_past_buffers: transfer.direction == Direction::Write
+                && !is_append
+                && self.offset != POSITION_OFFSET
+                && !contains_offset(self.offset),
             id,
         })
     }

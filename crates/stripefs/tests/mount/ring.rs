@@ -293,12 +293,35 @@ fn append_is_not_taken_for_a_vectored_write_at_a_lower_offset() {
             opcode::Writev::new(types::Fd(file.as_raw_fd()), header.as_ptr().cast(), 1).build(),
         ];
         while !appender.is_finished() {
-            let is_expected = |result: &i32| *result == 1 || entry_count == 1 && *result == -libc::EAGAIN;
+            let is_expected = |result: &i32| [1, -libc::EAGAIN].contains(result);
             let results = run_batch(&mut ring, &requests);
             assert!(results.iter().all(is_expected), "{results:?} with {entry_count} entries");
         }
         appender.join().unwrap();
         assert_eq!(read_content(&file).iter().filter(|byte| **byte == b'b').count(), 100);
+    }
+}
+
+#[test]
+fn vectored_write_whose_array_is_reused_is_not_taken_for_a_completed_append() {
+    let directory = SharedDirectory::create();
+    let data = generate_data(0, 2 * MIB);
+    for index in 0..30 {
+        let (file, mut ring) =
+            (open_file(&directory.get_path(0, &index.to_string())), IoUring::new(8).unwrap());
+        run_in_ring(&mut ring, build_write(&file, 0, b"h").rw_flags(libc::RWF_APPEND).build()).unwrap();
+        let mut buffer = libc::iovec { iov_base: data.as_ptr().cast_mut().cast(), iov_len: data.len() };
+        let write = opcode::Writev::new(types::Fd(file.as_raw_fd()), &raw const buffer, 1).offset(1);
+        // SAFETY: the data outlives the request, and the submission copies the array.
+        unsafe {
+            ring.submission().push(&write.build()).unwrap();
+            ring.submit().unwrap();
+            (&raw mut buffer.iov_len).write_volatile(0);
+        }
+        while ring.completion().is_empty() {
+            _ = ring.submit_and_wait(1);
+        }
+        assert!(read_content(&file)[1..] == data, "file {index}");
     }
 }
 
