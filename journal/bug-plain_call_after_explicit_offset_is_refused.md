@@ -8,6 +8,6 @@
 
 **Fix.** That needs a ring that has reused a slot or has no descriptor, and the mount then refuses only a write after a write, which could lose data.
 
-**Test.** `ring::idle_ring_fails_no_plain_call_after_linux_aio`.
+**Test.** `ring::idle_ring_neither_fails_a_call_after_linux_aio_nor_hides_a_ring_without_a_descriptor`.
 
 **Cost.** None.

@@ -6,15 +6,15 @@ use std::sync::{Arc, LazyLock, Weak};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Thread, ring, run_blocking};
+use super::{Thread, get_identity, ring, run_blocking};
 
 /// What a process has set up for asynchronous requests.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct AsynchronousInterfaces {
-    /// The ring may have only a mapping, and no descriptor.
     pub(crate) has_ring: bool,
+    pub(crate) has_ring_without_descriptor: bool,
     pub(crate) has_aio_context: bool,
 }
 
@@ -72,8 +72,17 @@ pub(super) async fn find_interfaces(thread: Thread) -> Option<AsynchronousInterf
         if scan.interfaces.is_none() {
             let mappings = std::fs::read(thread.find_path("maps")?).ok()?;
             let mappings = String::from_utf8_lossy(&mappings);
+            let find_inode =
+                |descriptor| Some(get_identity(&thread.find_path(&format!("fd/{descriptor}"))?).ok()?.1.0);
+            let inodes = FxHashSet::from_iter(scan.rings.iter().copied().filter_map(find_inode));
+            let has_ring_without_descriptor = mappings
+                .lines()
+                .filter(|line| line.ends_with(" anon_inode:[io_uring]"))
+                .filter_map(|line| line.split(' ').nth(4)?.parse().ok())
+                .any(|inode: u64| !inodes.contains(&inode));
             scan.interfaces = Some(AsynchronousInterfaces {
-                has_ring: !scan.rings.is_empty() || mappings.contains(" anon_inode:[io_uring]\n"),
+                has_ring: !scan.rings.is_empty() || has_ring_without_descriptor,
+                has_ring_without_descriptor,
                 has_aio_context: mappings.contains(" /[aio]"),
             });
         }

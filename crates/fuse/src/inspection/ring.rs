@@ -69,7 +69,7 @@ pub(crate) struct RingScan {
     pub(crate) entries: Vec<RingEntry>,
     /// Some entry for the same file has an explicit offset.
     pub(crate) has_explicit_offsets: bool,
-    /// There are rings, and each still has all entries that were submitted.
+    /// There are rings, and each still has all entries that were submitted, none of which has the offset -1.
     pub(crate) is_complete: bool,
     /// Some entry truncates the file to the request's offset.
     pub(super) has_truncate: bool,
@@ -223,6 +223,7 @@ pub(super) fn scan_rings(thread: Thread, ring_descriptors: &[i32], transfer: Tra
             let entry: RawEntry = slots.read_value((sequence % entry_count) as usize * size_of::<RawEntry>());
             scan.has_truncate |= (entry.opcode, entry.offset) == (FTRUNCATE_OPCODE, transfer.offset)
                 && entry.get_descriptor().is_none_or(&mut has_file);
+            scan.is_complete &= entry.offset != POSITION_OFFSET;
             if entry.decode_opcode().is_some() && entry.get_descriptor().is_none_or(&mut has_file) {
                 scan.has_explicit_offsets |= entry.offset != POSITION_OFFSET;
                 scan.entries.extend(entry.match_request(EntryId { ring, sequence }, thread, transfer));

@@ -188,7 +188,7 @@ impl OpenFile {
                     }
                     if let Some(uses_position) = thread.find_position_use(transfer).await {
                         return if uses_position { OffsetSource::Position } else { OffsetSource::Explicit };
-                    } else if rings.is_complete {
+                    } else if rings.is_complete && !interfaces.has_ring_without_descriptor {
                         return OffsetSource::Explicit;
                     }
                 }

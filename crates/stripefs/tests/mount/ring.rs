@@ -196,19 +196,57 @@ fn write_overwrites_no_unreadable_entry_that_resembles_one_with_an_explicit_offs
     });
 }
 
+/// Runs `test` in a child process that has none of the rings of the concurrent tests.
+fn run_without_other_rings(test: impl FnOnce()) {
+    let (mut reader, mut writer) = std::io::pipe().unwrap();
+    let _child = crate::threads::ChildProcess::start(move || {
+        let mappings = fs::read_to_string("/proc/self/maps").unwrap();
+        for line in mappings.lines().filter(|line| line.ends_with("[io_uring]")) {
+            let mut bounds = line.split(['-', ' ']).map(|text| usize::from_str_radix(text, 16).unwrap());
+            let (start, end) = (bounds.next().unwrap(), bounds.next().unwrap());
+            // SAFETY: the child lacks the threads that use these mappings.
+            unsafe { rustix::mm::munmap(start as *mut _, end - start) }.unwrap();
+        }
+        test();
+        writer.write_all(&[0]).unwrap();
+    });
+    reader.read_exact(&mut [0]).expect("the child has panicked");
+}
+
 #[test]
-fn idle_ring_fails_no_plain_call_after_linux_aio() {
+fn idle_ring_neither_fails_a_call_after_linux_aio_nor_hides_a_ring_without_a_descriptor() {
     crate::workers::run_with_mounts(1, "defaults", |cluster| {
         fs::write(cluster.get_path(0, "file"), "old").unwrap();
-        let _ring = IoUring::new(1).unwrap();
-        for _ in 0..5 {
+        let write_twice = || {
             let mut file = open_direct(&cluster.get_path(0, "file"));
             write_asynchronously(&file, 0, Some(b"new")).unwrap();
             assert_eq!(read_asynchronously(&file, 0..3), b"new");
             file.read_exact(&mut [0; 3]).unwrap();
             file.rewind().unwrap();
             file.write_all(b"old").unwrap();
-        }
+        };
+        run_without_other_rings(|| {
+            let _idle_ring = IoUring::new(1).unwrap();
+            (0..5).for_each(|_| write_twice());
+            for _ in 0..5 {
+                let (mut file, mut ring) =
+                    (open_direct(&cluster.get_path(0, "file")), IoUring::new(2).unwrap());
+                let (reader, mut writer) = std::io::pipe().unwrap();
+                let wait = opcode::PollAdd::new(types::Fd(reader.as_raw_fd()), libc::POLLIN as u32).build();
+                let requests =
+                    [wait.flags(squeue::Flags::IO_LINK), build_write(&file, POSITION, b"new").build()];
+                // SAFETY: the buffer is static, and the ring is not dropped. Its mappings keep it alive.
+                unsafe {
+                    ring.submission().push_multiple(&requests).unwrap();
+                    ring.submit().unwrap();
+                    libc::close(ring.as_raw_fd());
+                }
+                let mut ring = std::mem::ManuallyDrop::new(ring);
+                writer.write_all(&[0]).unwrap();
+                wait_until("both requests complete", || ring.completion().len() == 2);
+                assert_eq!(get_errno(file.write(b"old")), libc::EOPNOTSUPP);
+            }
+        });
     });
 }
 

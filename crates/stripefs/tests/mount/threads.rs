@@ -72,6 +72,12 @@ pub struct ChildProcess(Option<rustix::process::Pid>);
 impl ChildProcess {
     /// Runs `call` in a child that has this thread's descriptors, and returns once that sleeps in `system_call`.
     pub fn start_blocked(system_call: i64, call: impl FnOnce()) -> Self {
+        let child = Self::start(call);
+        child.wait_until_blocked(system_call);
+        child
+    }
+
+    pub fn start(call: impl FnOnce()) -> Self {
         // SAFETY: the child only allocates and makes system calls, and never returns.
         let id = unsafe { libc::fork() };
         if id == 0 {
@@ -79,9 +85,7 @@ impl ChildProcess {
             // SAFETY: the call has no preconditions.
             unsafe { libc::_exit(0) }
         }
-        let child = Self(rustix::process::Pid::from_raw(id));
-        child.wait_until_blocked(system_call);
-        child
+        Self(rustix::process::Pid::from_raw(id))
     }
 
     pub fn wait_until_blocked(&self, system_call: i64) {
