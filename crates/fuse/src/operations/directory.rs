@@ -83,11 +83,11 @@ fn build_page_request(
 impl FileSystem {
     pub(crate) async fn open_directory(&self, caller: &Caller, directory: FileId) -> Result<FileHandle> {
         let user = caller.get_user();
-        let permit = self
-            .client
-            .open_directory(build_page_request(&user, directory, 0, None))
-            .await
-            .map_err(to_errno)?;
+        let permit = match self.client.open_directory(build_page_request(&user, directory, 0, None)).await {
+            // It was removed or replaced after its lookup, so it has no entries.
+            Err(Error::File(FileError::StaleHandle)) => None,
+            result => result.map_err(to_errno)?,
+        };
         let value = DirectoryRecord { handle: caller.request_id, directory, user, permit };
         let handle = self.insert_directory(self.store.insert(&value), value);
         caller.run_without_cancellation(self.discard_cached_acls(caller, directory)).await;

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use crate::support::{SharedDirectory, run_in_parallel};
 use crate::workers::{REPLACE, inject_fault, run_with_cluster};
 
 #[test]
@@ -37,5 +38,24 @@ fn parent_of_the_working_directory_follows_a_rename_on_another_mount() {
         fs::rename(cluster.get_path(1, "old/job"), cluster.get_path(1, "new/nested/moved")).unwrap();
         assert_eq!(fs::read_to_string("../name").unwrap(), "new/nested");
         assert!(std::env::current_dir().unwrap().ends_with("new/nested/moved"));
+    });
+}
+
+#[test]
+fn directory_opens_while_another_mount_replaces_it() {
+    let directory = SharedDirectory::create();
+    fs::create_dir(directory.get_path(1, "entry")).unwrap();
+    let replace_entry = |rank: usize| {
+        for _ in 0..50 {
+            let path = directory.get_path(1, &rank.to_string());
+            fs::create_dir(&path).unwrap();
+            fs::rename(path, directory.get_path(1, "entry")).unwrap();
+        }
+    };
+    std::thread::scope(|scope| {
+        let replacer = scope.spawn(|| run_in_parallel(4, replace_entry));
+        while !replacer.is_finished() {
+            fs::File::open(directory.get_path(0, "entry")).unwrap();
+        }
     });
 }
