@@ -8,7 +8,12 @@ import os
 import signal
 import time
 
-from network_cluster import IS_CONTROL, NetworkCluster, load_io_library, run_in_namespaces
+from network_cluster import (
+    IS_CONTROL,
+    NetworkCluster,
+    load_io_library,
+    run_in_namespaces,
+)
 
 
 def run_test():

@@ -7,7 +7,13 @@ follows. Then 50 such ring writes with RWF_APPEND run beside another mount's app
 import errno
 import os
 
-from network_cluster import IS_CONTROL, NetworkCluster, Probe, load_io_library, run_in_namespaces
+from network_cluster import (
+    IS_CONTROL,
+    NetworkCluster,
+    Probe,
+    load_io_library,
+    run_in_namespaces,
+)
 
 
 def run_test():

@@ -7,7 +7,12 @@ Expected: each record once.
 import ctypes
 import os
 
-from network_cluster import IS_CONTROL, NetworkCluster, load_io_library, run_in_namespaces
+from network_cluster import (
+    IS_CONTROL,
+    NetworkCluster,
+    load_io_library,
+    run_in_namespaces,
+)
 
 
 def run_test():
