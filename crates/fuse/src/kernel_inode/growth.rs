@@ -86,13 +86,11 @@ impl KernelInode {
     /// Precedes the reply to a page read, so that a store of zeros after a truncate's return is not taken for the kernel's.
     /// The timeout ends the wait if the truncate is waiting for these pages. Returns whether it has waited.
     pub(super) async fn wait_for_forced_growth(self: &Arc<Self>, offset: u64, data: &[u8]) -> bool {
-        if self
-            .find_zeroed_indices(offset, data)
-            .is_none_or(|indices| data[indices].iter().all(|byte| *byte == 0))
-        {
+        let Some(indices) = self.find_zeroed_indices(offset, data) else { return false };
+        self.change_state(CacheState::request_inode_lock);
+        if data[indices].iter().all(|byte| *byte == 0) {
             return false;
         }
-        self.change_state(CacheState::request_inode_lock);
         let growth_end = self.wait_until(|state| state.find_forced_growth_offset().is_none());
         _ = tokio::time::timeout(LOCK_TIMEOUT, growth_end).await;
         true
@@ -101,10 +99,19 @@ impl KernelInode {
     /// Returns the `data` of a write-back with the original bytes in place of the kernel's zeros.
     pub(super) fn restore_zeroed_bytes(&self, offset: u64, data: Bytes) -> Bytes {
         let Some(indices) = self.find_zeroed_indices(offset, &data) else { return data };
+        let mut pages = self.pages.lock();
+        if pages.has_stores_after_growth {
+            return data;
+        }
         let (original, mut restored) =
-            (self.pages.lock().copies.read_page_end(offset + indices.start as u64), data.to_vec());
-        for (byte, original) in restored[indices].iter_mut().zip(original).filter(|(byte, _)| **byte == 0) {
-            *byte = original;
+            (pages.copies.read_page_end(offset + indices.start as u64), data.to_vec());
+        for (byte, original) in
+            restored[indices].iter_mut().zip(original.into_iter().chain(std::iter::repeat(0)))
+        {
+            if *byte == 0 {
+                *byte = original;
+            }
+            pages.has_stores_after_growth |= *byte != original;
         }
         restored.into()
     }

@@ -51,6 +51,7 @@ impl KernelInode {
         change: impl Future<Output = Result<T, E>> + Unpin,
     ) -> Result<T, E> {
         self.record_copy_end();
+        self.pages.lock().has_stores_after_growth = false;
         let range = match extent {
             ChangeExtent::Range(ref range) => range.clone(),
             ChangeExtent::Append => self.state.lock().get_min_size().unwrap_or(0)..u64::MAX,

@@ -33,6 +33,8 @@ pub(super) struct Pages {
     pub(super) swept_ranges: Vec<Range<u64>>,
     /// The kernel's size, while a step raises it.
     pub(super) growth_offset: Option<u64>,
+    /// Since the last change began, a write-back has had stores after the old size of a forced growth. Later zeros there are stores.
+    pub(super) has_stores_after_growth: bool,
     pub(super) last_page: Weak<LastPage>,
     /// The handle of the latest page read.
     pub(super) last_reader: Weak<OpenFile>,
@@ -53,6 +55,7 @@ impl Pages {
             parked_ranges: Vec::new(),
             swept_ranges: Vec::new(),
             growth_offset: None,
+            has_stores_after_growth: false,
             last_page: Weak::new(),
             last_reader: Weak::new(),
             refresh_call_count: 0,

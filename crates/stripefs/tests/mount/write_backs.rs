@@ -207,3 +207,18 @@ fn failure_of_a_deferred_page_is_reported_after_its_handle_is_released() {
         file.sync_all().unwrap();
     });
 }
+
+#[test]
+fn store_of_zero_after_an_extending_truncate_replaces_an_earlier_store() {
+    let directory = SharedDirectory::create();
+    std::fs::write(directory.get_path(0, "file"), [1]).unwrap();
+    let file = open_file(&directory.get_path(0, "file"));
+    let mapping = Mapping::new(&file, PAGE_SIZE);
+    // A later request of the same thread would show that the truncate has returned.
+    run_in_parallel(1, |_| file.set_len(2).unwrap());
+    for value in [2, 0] {
+        mapping.store_byte(1, value);
+        drop(file.try_clone().unwrap());
+    }
+    assert_eq!(std::fs::read(directory.get_path(1, "file")).unwrap(), [1, 0]);
+}
