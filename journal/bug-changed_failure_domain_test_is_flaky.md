@@ -11,6 +11,6 @@ other that depends on timing.
 
 **Fix.** The test seals the file first, and always waits until the server counts as down.
 
-**Test.** The test itself, with the same assertions.
+**Test.** The test itself, with the same assertions, and a variant with an unsealed file that accepts either report.
 
 **Cost.** None.

@@ -100,3 +100,19 @@ async fn neither_a_new_leader_nor_a_majority_of_blocked_ports_reports_one_as_up(
         assert_eq!(servers.iter().filter(|server| !server.is_up).count(), usize::from(blocked_count));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn refused_probes_do_not_count_a_server_as_down_before_its_heartbeats_do() {
+    for delay in (0..500).step_by(25).map(std::time::Duration::from_millis) {
+        let cluster = Cluster::start().await;
+        let administration =
+            cluster.start_client(stripefs_client::WaitPolicy::Forever).0.get_administration();
+        tokio::time::sleep(delay).await;
+        // The last heartbeat follows the first refused probe.
+        drop(cluster.block_port(get_address(1), false));
+        tokio::time::sleep(stripefs_protocol::timing::HEARTBEAT_INTERVAL).await;
+        cluster.stop_server(get_address(1));
+        tokio::time::sleep(2 * stripefs_protocol::timing::HEARTBEAT_INTERVAL).await;
+        assert!(administration.get_status().await.unwrap().servers[0].is_up, "{delay:?}");
+    }
+}

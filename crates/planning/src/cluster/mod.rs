@@ -84,6 +84,8 @@ pub struct Server {
     /// Consecutive probes that failed while heartbeats arrived.
     failed_probe_count: u32,
     has_answered_probe: bool,
+    /// `heartbeat_count` at the last probe that was counted.
+    probed_heartbeat_count: u64,
     /// It counts as down despite its heartbeats, which use a connection that it has opened itself.
     is_port_blocked: bool,
 }
@@ -197,6 +199,7 @@ impl ClusterMap {
                         leader_delay: LeaderDelay::Rare,
                         failed_probe_count: 0,
                         has_answered_probe: false,
+                        probed_heartbeat_count: 0,
                         is_port_blocked: false,
                         heartbeat_count: 0,
                         relayed_heartbeat_count: 0,

@@ -38,7 +38,10 @@ impl ClusterMap {
             return;
         };
         // Silence has its own detection, and a server that returns from it must not wait for a probe.
-        let failed_count = match (is_answered, self.is_suspect(server) || server.heartbeat_count == 0) {
+        // One heartbeat may have been in flight when its process ended.
+        let is_silent = self.is_suspect(server)
+            || (server.failed_probe_count > 0 && server.heartbeat_count <= server.probed_heartbeat_count + 1);
+        let failed_count = match (is_answered, is_silent || server.heartbeat_count == 0) {
             (true, _) => 0,
             (false, true) => return,
             (false, false) => server.failed_probe_count.saturating_add(1),
@@ -46,7 +49,7 @@ impl ClusterMap {
         let is_blocked = failed_count >= MAX_FAILED_PROBE_COUNT
             && (server.is_port_blocked || self.are_most_probes_answered());
         let server = &mut self.servers[&id];
-        server.failed_probe_count = failed_count;
+        (server.failed_probe_count, server.probed_heartbeat_count) = (failed_count, server.heartbeat_count);
         server.has_answered_probe |= is_answered;
         if !std::mem::replace(&mut server.is_port_blocked, is_blocked) && is_blocked {
             tracing::warn!(

@@ -159,7 +159,7 @@ fn tier_proves_a_rollback_of_all_disks_and_keeps_its_copies() {
 
 #[test]
 fn clones_of_running_servers_are_refused_and_displaced_originals_return() {
-    let cluster = TestCluster::start(2, 1);
+    let cluster = TestCluster::start(2, 2);
     let originals = cluster.list_nodes(NodeKind::Storage).unwrap();
     cluster.create_striped_file("file", "-c 1", MIB);
     cluster.kill_nodes(&originals).unwrap();
@@ -179,7 +179,8 @@ fn clones_of_running_servers_are_refused_and_displaced_originals_return() {
     // Nothing tells them from a move of the servers while the originals are down.
     cluster.kill_nodes(&originals).unwrap();
     cluster.restart_nodes(&clones);
-    assert_eq!(fs::read(cluster.get_path(0, "file")).unwrap_err().raw_os_error(), Some(libc::EIO));
+    // The first mount has the right bytes in its cache if the file was sealed before its last read.
+    assert_eq!(fs::read(cluster.get_path(1, "file")).unwrap_err().raw_os_error(), Some(libc::EIO));
     cluster.kill_nodes(&clones).unwrap();
     cluster.restart_nodes(&originals);
     assert_content(&cluster.open_file(0, "file"), &expected);
@@ -259,10 +260,20 @@ fn intact_copy_serves_alone_after_a_crash_and_after_a_reboot_with_a_sealed_file(
 
 #[test]
 fn changed_failure_domain_is_reported_and_repaired() {
+    change_failure_domain(true);
+}
+
+#[test]
+fn changed_failure_domain_of_an_unsealed_file_is_reported_and_repaired() {
+    change_failure_domain(false);
+}
+
+fn change_failure_domain(is_sealed: bool) {
     let cluster = TestCluster::start(3, 1);
     let expected = cluster.create_striped_file("file", "-c 1 -o 0,1", MIB);
-    // Seals the file. An unsealed one drops a copy whose server is down, and then has no two that share a domain.
-    cluster.run_command("archive mnt/0/file");
+    if is_sealed {
+        cluster.run_command("archive mnt/0/file");
+    }
     let [moved, spare] = [1, 2].map(NodeName::for_storage);
     cluster.kill_node(spare).unwrap();
     cluster.wait_for_health_code("SERVER_DOWN");
@@ -272,7 +283,12 @@ fn changed_failure_domain_is_reported_and_repaired() {
         configuration.server.failure_domain = Some("storage-0".into());
     });
     cluster.restart_nodes(&[moved]);
-    cluster.wait_for_health_code("FAILURE_DOMAIN_SHARED");
+    wait_until("the missing redundancy is reported", || {
+        let status = String::from_utf8(cluster.build_command("status").output().unwrap().stdout).unwrap();
+        // A seal during the outage drops the absent copy, so that no two share a domain.
+        let has_one_copy = status.contains("DATA_DEGRADED") && !status.contains("storage-1");
+        status.contains("FAILURE_DOMAIN_SHARED") || (has_one_copy && !is_sealed)
+    });
     cluster.restart_nodes(&[spare]);
     cluster.run_command("wait");
     assert!(cluster.list_health_codes().is_empty());
