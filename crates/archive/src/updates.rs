@@ -15,13 +15,15 @@ const OBJECT_NAME: &str = "update";
 const MAX_LISTING_COUNT: usize = 3;
 
 fn merge_updates(first: ManifestUpdate, second: ManifestUpdate) -> ManifestUpdate {
-    let (older, newer) =
-        if first.change_time <= second.change_time { (first, second) } else { (second, first) };
+    let is_ordered = (first.version, first.change_time) <= (second.version, second.change_time);
+    let (older, newer) = if is_ordered { (first, second) } else { (second, first) };
+    let paths = [(older.archived_as, older.path_version), (newer.archived_as, newer.path_version)];
+    let last_path =
+        paths.into_iter().max_by_key(|(path, version)| path.as_ref().map(|(_, time)| (*version, *time)));
+    let (archived_as, path_version) = last_path.unwrap_or_default();
     ManifestUpdate {
-        archived_as: [older.archived_as, newer.archived_as]
-            .into_iter()
-            .flatten()
-            .max_by_key(|(_, time)| *time),
+        archived_as,
+        path_version,
         label: [older.label, newer.label].into_iter().flatten().max_by_key(|label| label.generation),
         ..newer
     }
@@ -73,7 +75,12 @@ impl Archive {
     pub async fn update_manifest(&self, copy: ArchiveCopyId, update: ManifestUpdate) -> Result<()> {
         let (old_directories, updates): (Vec<_>, Vec<_>) = self.list_updates(copy).await?.into_iter().unzip();
         let merged = updates.iter().fold(update, |merged, earlier| merge_updates(earlier.clone(), merged));
-        if updates.contains(&merged) {
+        let (version, path_version) = (merged.version, merged.path_version);
+        if updates
+            .into_iter()
+            .reduce(merge_updates)
+            .is_some_and(|stored| ManifestUpdate { version, path_version, ..stored } == merged)
+        {
             return Ok(());
         }
         let name = compute_checksum(&encode_document("", &merged));

@@ -191,7 +191,16 @@ async fn a_delayed_update_undoes_no_later_one_and_none_overwrites_the_manifest()
     let manifest = fs::read(fixture.get_path("manifest")).unwrap();
     for (seconds, mode) in [(1, 0o640), (3, 0o600), (2, 0o644)] {
         let change_time = Timestamp { seconds, nanoseconds: 0 };
-        let update = ManifestUpdate { change_time, uid: 1, gid: 1, mode, archived_as: None, label: None };
+        let update = ManifestUpdate {
+            change_time,
+            uid: 1,
+            gid: 1,
+            mode,
+            archived_as: None,
+            label: None,
+            version: Default::default(),
+            path_version: Default::default(),
+        };
         fixture.archive.update_manifest(COPY_ID, update).await.unwrap();
     }
     assert_eq!(
@@ -200,4 +209,29 @@ async fn a_delayed_update_undoes_no_later_one_and_none_overwrites_the_manifest()
     );
     assert_eq!(fs::read(fixture.get_path("manifest")).unwrap(), manifest);
     assert_eq!(fs::read_dir(fixture.get_path("updates")).unwrap().count(), 1);
+}
+
+#[tokio::test]
+async fn a_later_update_wins_although_the_clock_has_gone_back() {
+    let fixture = Fixture::store_dense_copy().await;
+    for (count, seconds, mode, path) in
+        [(1, 120, 0o664, "/old"), (2, 1, 0o600, "/new"), (1, 120, 0o664, "/old")]
+    {
+        let (change_time, version) = (Timestamp { seconds, nanoseconds: 0 }, (Default::default(), count));
+        let archived_as = Some((path.into(), change_time));
+        let update = ManifestUpdate {
+            change_time,
+            uid: 1,
+            gid: 1,
+            mode,
+            archived_as,
+            label: None,
+            version,
+            path_version: version,
+        };
+        fixture.archive.update_manifest(COPY_ID, update).await.unwrap();
+    }
+    let description =
+        fixture.archive.open_updated_copy(COPY_ID).await.unwrap().get_manifest().description.clone();
+    assert_eq!((description.mode, description.path), (0o600, "/new".into()));
 }

@@ -23,6 +23,7 @@ mod tests;
 
 pub use command::archive::start_archive_action;
 pub use command::copies::set_copy_count;
+pub use command::manifests::queue_manifest_update;
 pub use command::namespace::*;
 pub use command::pause::pause_migrations;
 pub use command::revocation::list_revoked_names;

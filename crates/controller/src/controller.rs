@@ -82,7 +82,8 @@ pub struct Controller {
     pub(crate) tier: Mutex<Option<TierRecord>>,
     /// The last error of a request to the tier, and the period in which requests have failed.
     pub(crate) tier_outage: Mutex<Option<(String, std::ops::Range<BootTime>)>>,
-    pub(crate) manifest_updates: crate::archive::manifests::ManifestUpdates,
+    pub(crate) hung_servers: crate::archive::hung_servers::HungServers,
+    pub(crate) manifest_queue_change: Notify,
     /// Why the periodic backup fails, and from when `status` shows that.
     pub(crate) backup_error: Mutex<Option<(String, BootTime)>>,
     pub(crate) membership_summary: Mutex<Option<stripefs_protocol::inventory::MembershipSummary>>,
@@ -149,7 +150,8 @@ impl Controller {
             repair_blocker: Mutex::default(),
             tier: Mutex::new(tier),
             tier_outage: Mutex::default(),
-            manifest_updates: Default::default(),
+            hung_servers: Default::default(),
+            manifest_queue_change: Notify::new(),
             backup_error: Mutex::default(),
             membership_summary: Mutex::default(),
             history_budget: Default::default(),

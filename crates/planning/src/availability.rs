@@ -36,6 +36,21 @@ pub fn count_repeated_members(cluster: &ClusterMap, record: &FileRecord) -> u64 
     counts.map(|count| count.saturating_sub(1)).sum()
 }
 
+/// Counts the degraded objects of a damaged file that lack an intact source, and its degraded groups, whose syncs need
+/// every object.
+pub fn count_unrepairable_objects(cluster: &ClusterMap, record: &FileRecord) -> u64 {
+    let objects = record.objects.iter().filter(|object| {
+        !object.damaged_ranges.is_empty()
+            && (object.is_degraded(record.get_object_copy_count(object))
+                || object.list_copies().any(|copy| is_offline(cluster, copy.target)))
+    });
+    let groups = list_live_groups(record).filter(|group| {
+        let mut locations = group.shards.iter().flat_map(ShardRecord::list_needed_locations);
+        group.is_degraded() || locations.any(|location| is_offline(cluster, location.target))
+    });
+    (objects.count() + groups.count()) as u64
+}
+
 /// Returns the groups that are read.
 pub fn list_live_groups(record: &FileRecord) -> impl Iterator<Item = &GroupRecord> {
     record.striping.groups.iter().filter(|group| !group.is_frozen || record.are_frozen_objects_read())

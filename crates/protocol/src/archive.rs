@@ -174,7 +174,7 @@ pub struct CopyLabel {
 /// What has changed about a file since its manifest was written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ManifestUpdate {
-    /// Of the inode. It orders `uid`, `gid` and `mode`.
+    /// Of the inode. It orders updates with equal versions.
     pub change_time: Timestamp,
     pub uid: u32,
     pub gid: u32,
@@ -183,7 +183,16 @@ pub struct ManifestUpdate {
     pub archived_as: Option<(Bytes, Timestamp)>,
     /// `None` if the file has data that the copy lacks.
     pub label: Option<CopyLabel>,
+    /// Orders `uid`, `gid` and `mode`.
+    #[serde(default)]
+    pub version: ManifestVersion,
+    /// Orders `archived_as`.
+    #[serde(default)]
+    pub path_version: ManifestVersion,
 }
+
+/// The cluster's last epoch, and the count of all changes of manifests. Unlike a clock, it never goes back.
+pub type ManifestVersion = (stripefs_layout::Epoch, u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
 pub enum ArchiveError {
@@ -250,6 +259,8 @@ pub enum TierAction {
     UpdateManifest(ArchiveCopyId, Box<ManifestUpdate>),
     /// The same, but only if the manifest has another label.
     UpdateLabel(ArchiveCopyId, Box<ManifestUpdate>),
+    /// Shows whether the server reaches the tier.
+    CheckMarker,
 }
 
 /// Idempotent.
@@ -264,6 +275,22 @@ pub struct AccessTier {
 pub struct ListChunks {
     pub tier_revision: u64,
     pub copy: ArchiveCopy,
+}
+
+/// Returns the first ranges of `copy` within `range` that hold data.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MapCopy {
+    pub tier_revision: u64,
+    pub copy: ArchiveCopyId,
+    pub range: std::ops::Range<u64>,
+}
+
+/// Returns the verified data of `copy` within `range`, by file offset, for a server that does not reach the tier.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadCopy {
+    pub tier_revision: u64,
+    pub copy: ArchiveCopyId,
+    pub range: std::ops::Range<u64>,
 }
 
 /// Returns one page of the tier's copies from `start`, complete or not, in ascending order. An empty page is

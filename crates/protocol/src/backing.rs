@@ -1,5 +1,6 @@
 //! Backed objects, whose unwritten bytes are still in a source that never changes.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -19,7 +20,8 @@ pub struct Backing {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BackingSource {
     Objects(FrozenLayout),
-    Archive(ArchiveCopyId),
+    /// With some other storage servers, through which one that does not reach the tier can read the copy.
+    Archive(ArchiveCopyId, Vec<SocketAddr>),
 }
 
 /// The objects that a restripe has replaced.

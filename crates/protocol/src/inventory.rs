@@ -48,6 +48,7 @@ pub struct ObjectInventory {
     pub covered: VersionSet,
     pub is_complete: bool,
     pub generation: Generation,
+    pub size: u64,
     pub modification_time: Option<Timestamp>,
     pub needs_backing: bool,
 }

@@ -10,7 +10,8 @@ use stripefs_layout::{
 };
 
 use crate::archive::{
-    AccessTier, ArchiveError, ChunkRun, ListChunks, ListCopies, ProbeTier, UploadChunk, UploadOutcome,
+    AccessTier, ArchiveError, ChunkRun, ListChunks, ListCopies, MapCopy, ProbeTier, ReadCopy, UploadChunk,
+    UploadOutcome,
 };
 use crate::backing::{Backing, FillObject, FillStatus, MapReplica};
 use crate::backup::{AccessBackups, BackupId, FindNewestBackup};
@@ -69,6 +70,8 @@ define_requests! {
         Fetch => FetchResponse,
         Forward => (),
         MapReplica => MapResponse,
+        MapCopy => MapResponse,
+        ReadCopy => Vec<(u64, Payload)>,
         ListReferences => ReferencePage,
         FreeFragments => (),
         RestoreFragment => (),

@@ -91,6 +91,7 @@ fn describe_replica(store: &dyn Store, stored: StoredReplica) -> Result<Inventor
                 covered,
                 is_complete: state.is_complete(),
                 generation: attributes.generation,
+                size: attributes.size,
                 modification_time: attributes.modification_time,
                 needs_backing: !attributes.backed_range.is_empty(),
             }))

@@ -413,6 +413,12 @@ impl Service for StorageServer {
             StorageRequest::FindNewestBackup(call) => {
                 archive::spawn_call(&self.node, call, responder, archive::find_newest_backup)
             }
+            StorageRequest::MapCopy(call) => {
+                archive::spawn_call(&self.node, call, responder, archive::map_copy)
+            }
+            StorageRequest::ReadCopy(call) => {
+                archive::spawn_call(&self.node, call, responder, archive::read_copy)
+            }
             StorageRequest::ListChunks(call) => {
                 archive::spawn_call(&self.node, call, responder, archive::list_chunks)
             }

@@ -5,6 +5,7 @@ mod budget;
 pub mod copies;
 pub mod file;
 pub mod lineage;
+pub mod manifests;
 pub mod membership;
 pub mod namespace;
 pub mod object;
@@ -83,6 +84,7 @@ pub enum Command {
     RecordOutages(Vec<(TargetId, Epoch, std::time::Duration)>),
     /// The server is still opening some targets, so those that it omits count as down instead of lost.
     AdmitPartialServer(lineage::AdmitServer),
+    ChangeManifestQueue(manifests::ManifestQueueChange),
 }
 
 impl Command {
@@ -139,6 +141,7 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
         Command::RetireCopies(copies) => tier::retire_copies(transaction, &copies),
         Command::ForgetCopies(copies) => tier::forget_copies(transaction, &copies),
         Command::SetRevocation(request) => revocation::set_revocation(transaction, request),
+        Command::ChangeManifestQueue(change) => manifests::apply_change(transaction, change),
         Command::SetTier(command) => tier::set_tier(transaction, *command),
         Command::ForgetMigrations(keys) => migration::queue::forget_migrations(transaction, &keys),
     };

@@ -51,6 +51,9 @@ pub const ARCHIVE_COUNTERS: Table<(), ArchiveCounters> = Table::new(163);
 /// The verified chunks of each unfinished upload, in pages by their first index.
 pub const UPLOADED_CHUNKS: Table<(ArchiveCopyId, u64), Vec<ChunkRun>> = Table::new(164);
 pub const FAILED_RESTORES: Table<FileId, String> = Table::new(165);
+/// Counts all changes of manifests. Until it exists, no change of a file adds to `PENDING_MANIFESTS`, as in the logs of earlier versions.
+pub const MANIFEST_CHANGE_COUNT: Table<(), u64> = Table::new(166);
+pub const PENDING_MANIFESTS: Table<FileId, crate::command::manifests::PendingManifest> = Table::new(167);
 
 pub const TARGET_LINEAGES: Table<TargetId, super::TargetLineage> = Table::new(170);
 /// The last mark of each leader's timeline.

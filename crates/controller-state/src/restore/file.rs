@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use stripefs_consensus::{StoreError, Transaction};
-use stripefs_layout::{FileId, Generation, Timestamp};
+use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE, Timestamp};
 
 use super::branches::select_branch;
 use super::copies::NewestCopy;
@@ -15,7 +15,10 @@ use crate::command::retirement::forget_replicas;
 use crate::migration::abort::abort_all_migrations;
 use crate::migration::backing::register_fill;
 use crate::migration::queue::enqueue_migration;
-use crate::record::{ComponentObjects, FileOwner, FileRecord, FileUpdate, LayoutSummary, SealState};
+use crate::record::tables::PENDING_MANIFESTS;
+use crate::record::{
+    ComponentObjects, FileOwner, FileRecord, FileUpdate, LayoutSummary, ObjectRecord, SealState,
+};
 
 /// Exceeds the generations that shards and clients may have seen beyond that of the newest label.
 const SKIPPED_GENERATION_COUNT: u64 = 1 << 20;
@@ -75,6 +78,34 @@ fn has_later_object(components: &[ComponentObjects], evidence: &FileEvidence) ->
                 && !ranges.clone().any(|ids| ids.contains(&found.object))
         },
     )
+}
+
+/// Takes the place of a seal, if the file lacks an object. That object may have extended the file, so the size ends
+/// in it: a sequential reader then gets an error instead of an early end of the file.
+fn estimate_totals(record: &mut FileRecord, objects: &[FoundObject], disks: &RestoredDisks) {
+    let lost_stripes = Vec::from_iter(list_lost_objects(record, disks).map(|object| object.stripe));
+    if lost_stripes.is_empty() {
+        return;
+    }
+    let current = objects.iter().filter(|object| !object.is_frozen());
+    for found in current.filter_map(FoundObject::get_newest_history) {
+        if record.pending_changes.iter().all(|change| change.generation <= found.generation) {
+            record.size = record.size.max(found.size);
+            record.modification_time =
+                record.modification_time.max(found.modification_time.unwrap_or(record.modification_time));
+        }
+    }
+    let rest = record.size.saturating_sub(1)..MAX_FILE_SIZE;
+    let lost_ends =
+        lost_stripes.iter().filter_map(|stripe| Some(stripe.find_owned_range(rest.clone())?.start + 1));
+    record.size = lost_ends.min().unwrap_or(record.size);
+}
+
+fn list_lost_objects<'a>(
+    record: &'a FileRecord,
+    disks: &RestoredDisks,
+) -> impl Iterator<Item = &'a ObjectRecord> {
+    record.list_current_objects().filter(|object| object.get_primary().target == disks.placeholder_target)
 }
 
 /// Gives the record's fill a migration of this state.
@@ -141,6 +172,9 @@ fn rebuild_record(
         return Ok(FileOutcome::Deleted);
     }
     add_objects(update, &objects, loss)?;
+    if update.record.seal_state != SealState::Sealed || !has_replicas {
+        estimate_totals(&mut update.record, &objects, disks);
+    }
     let lacks_shards = add_shards(update, &summary.groups, evidence, loss);
     Ok(match (lacks_objects || lacks_shards || lacks_backing, may_be_outdated) {
         (true, _) => FileOutcome::Damaged,
@@ -154,6 +188,9 @@ fn restart_record(record: &mut FileRecord, generation: Generation, disks: &Resto
     // The seal gets the size and the modification time from the objects.
     (record.generation, record.seal_state) = (generation, SealState::Sealing);
     record.start_barrier(None, false);
+    if list_lost_objects(record, disks).next().is_some() {
+        record.seal_state = SealState::Sealed;
+    }
     let fence = record.generation;
     record.list_shards_mut().for_each(|shard| shard.fence = fence);
     let mut striping = record.get_striping().into_owned();
@@ -201,6 +238,10 @@ pub fn restore_file(
     if !is_unchanged || !has_objects {
         let is_doubtful = matches!(outcome, FileOutcome::Outdated | FileOutcome::Damaged)
             || (!has_objects && disks.can_hide_objects());
+        if is_doubtful {
+            // The label of this branch would hide the original history from a repeated restore.
+            PENDING_MANIFESTS.delete_row(update.transaction, &file);
+        }
         let last = all_evidence.find_last_generation().max(backup.generation);
         let skipped = Generation(last.0.saturating_add(SKIPPED_GENERATION_COUNT));
         restart_record(

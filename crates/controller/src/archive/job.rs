@@ -184,7 +184,7 @@ impl Job {
         if let Some(copy) = record.get_clean_copy()
             && self.verify_copy(copy).await?.is_none()
         {
-            self.controller.update_or_queue_manifest(self.file, Some(description)).await;
+            self.controller.update_or_queue_manifest(self.file, Some(description)).await?;
             return self.apply_change(JobChange::End(MigrationPhase::Finished)).await;
         }
         if record.is_released() {
@@ -203,6 +203,7 @@ impl Job {
 
     async fn begin_upload(&self) -> JobResult {
         self.controller.verify_tier().await?;
+        self.controller.enable_manifest_queue().await?;
         if !self.fetch_grant(Vec::new()).await?.is_sealed {
             return Err(JobError::Aborted(CHANGED_DURING_UPLOAD.into()));
         }
@@ -218,7 +219,7 @@ impl Job {
             return Err(JobError::Aborted(format!("{error}; archive the file again")));
         }
         // The release deletes the objects' labels.
-        self.controller.update_or_queue_manifest(self.file, None).await;
+        self.controller.update_or_queue_manifest(self.file, None).await?;
         self.retry_step(|| async {
             self.find_releasable_copy()?;
             let mut grant = self.fetch_grant(Vec::new()).await?;

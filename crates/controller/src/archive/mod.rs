@@ -5,6 +5,7 @@
 
 mod backups;
 pub mod collection;
+pub mod hung_servers;
 pub mod job;
 pub mod manifests;
 pub mod requests;
@@ -17,6 +18,8 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
 
+use stripefs_layout::ObjectId;
+use stripefs_planning::cluster::ClusterMap;
 use stripefs_protocol::Call;
 use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::metadata::ServerState;
@@ -33,6 +36,15 @@ const SILENT_CALL_DURATION: Duration = Duration::from_secs(30);
 const OUTAGE_LIFETIME: Duration = Duration::from_secs(5);
 /// A failure that a retry overcomes is no outage.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
+const MAX_RELAY_COUNT: usize = 32;
+
+/// Returns the servers through which the primary of `object` may read the tier. They are spread over all IDs, since
+/// those that lack the tier were often added together.
+pub(crate) fn list_relays(cluster: &ClusterMap, object: ObjectId) -> Vec<SocketAddr> {
+    let servers = cluster.servers.values().filter(|server| server.record.state != ServerState::Removed);
+    let step = servers.clone().count().div_ceil(MAX_RELAY_COUNT).max(1);
+    servers.skip(object.0 as usize % step).step_by(step).map(|server| server.record.address).collect()
+}
 
 impl Controller {
     /// Returns the names and addresses of the storage servers that send heartbeats.
@@ -44,10 +56,13 @@ impl Controller {
         servers.map(|server| (server.record.name.clone(), server.record.address)).collect()
     }
 
-    /// Returns a random live server, which is `avoided` only if there is no other.
+    /// Returns a random live server, which is `avoided` or hangs on the tier only if there is no other.
     fn choose_server(&self, avoided: Option<SocketAddr>) -> Option<SocketAddr> {
         let mut servers = self.list_live_servers();
         servers.retain(|(_, address)| Some(*address) != avoided);
+        if !servers.iter().all(|&(_, address)| self.is_tier_hung(address)) {
+            servers.retain(|&(_, address)| !self.is_tier_hung(address));
+        }
         let index = (self.runtime.get_random() as usize).checked_rem(servers.len());
         index.map(|index| servers[index].1).or(avoided)
     }
@@ -64,7 +79,16 @@ impl Controller {
             ));
         };
         let call = build_call(tier.revision);
-        let mut reply = pin!(self.call_storage_with_timeout(address, Lane::Control, call, TIER_CALL_TIMEOUT));
+        let mut reply = pin!(async {
+            tokio::select! {
+                biased;
+                result = self.call_storage_with_timeout(address, Lane::Control, call, TIER_CALL_TIMEOUT) => result,
+                () = self.wait_for_hung_tier(address, tier.revision) => {
+                    let reason = format!("it does not answer the storage server at {address}");
+                    Err(CallError::Service(ArchiveError::Unavailable(reason).into()))
+                }
+            }
+        });
         let mut timeout = SILENT_CALL_DURATION;
         let result = loop {
             match self.runtime.run_with_timeout(timeout, &mut reply).await {

@@ -142,7 +142,9 @@ impl Job {
         let object = grant.layout.get_unit(offset).and_then(|unit| unit.object).filter(|_| is_first_attempt);
         let primary =
             grant.routes.iter().find(|route| Some(route.object) == object).map(|route| route.primary.address);
-        let server = primary.or_else(|| self.controller.choose_server(None));
+        let server = primary
+            .filter(|&primary| !self.controller.is_tier_hung(primary))
+            .or_else(|| self.controller.choose_server(None));
         let build_call = |tier_revision| UploadChunk { tier_revision, copy, index, grant: grant.clone() };
         match self.controller.call_tier(server, build_call).await? {
             UploadOutcome::Stored(chunk) => {

@@ -16,7 +16,9 @@ use stripefs_controller_state::record::tables::{
     Counters, DAMAGED_FILES, FAILED_RESTORES, FILES, PENDING_FILES, TARGET_REPLICAS, TargetCounts,
 };
 use stripefs_layout::{FileId, ReplicaId, ServerId, TargetId};
-use stripefs_planning::availability::{count_repeated_members, is_offline, list_needed_targets};
+use stripefs_planning::availability::{
+    count_repeated_members, count_unrepairable_objects, is_offline, list_needed_targets,
+};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_protocol::metadata::{DataStatus, MetadataError};
 use tokio::sync::Notify;
@@ -44,6 +46,7 @@ pub(crate) struct Survey {
     duration: Duration,
     targets: BTreeSet<TargetId>,
     pub degraded_object_count: u64,
+    pub unrepairable_object_count: u64,
     pub damaged_file_count: u64,
     pub failed_restore_count: u64,
     pub unavailable_file_count: u64,
@@ -128,12 +131,24 @@ impl Outage {
         Ok(end)
     }
 
+    /// Counts them in the first `limit` damaged files.
+    fn count_unrepairable_objects(&self, limit: usize) -> Result<u64, StoreError> {
+        DAMAGED_FILES.scan_rows(&*self.view, &(), None, limit)?.into_iter().try_fold(
+            0,
+            |count, (file, ())| {
+                let record = FILES.get_row(&*self.view, &file)?;
+                Ok(count + record.map_or(0, |record| count_unrepairable_objects(&self.cluster, &record)))
+            },
+        )
+    }
+
     /// Returns the counts that a few rows give. They are exact if `is_exact` is set, and otherwise lower bounds.
     fn estimate_counts(&self) -> Result<(Survey, bool), StoreError> {
         let (view, limit) = (&*self.view, DataStatus::MAX_LISTED_FILE_COUNT);
         let member_count = self.targets.values().map(|counts| counts.healthy_member_count).max();
         let survey = Survey {
             degraded_object_count: Counters::load(view)?.degraded_object_count + member_count.unwrap_or(0),
+            unrepairable_object_count: self.count_unrepairable_objects(limit)?,
             damaged_file_count: count_rows(view, DAMAGED_FILES, limit)?,
             failed_restore_count: count_rows(view, FAILED_RESTORES, limit)?,
             ..Survey::default()
@@ -149,6 +164,7 @@ impl Outage {
         let mut survey = Survey {
             targets: self.targets.keys().copied().collect(),
             degraded_object_count: Counters::load(view)?.degraded_object_count + member_count,
+            unrepairable_object_count: self.count_unrepairable_objects(usize::MAX)?,
             damaged_file_count: count_rows(view, DAMAGED_FILES, usize::MAX)?,
             failed_restore_count: count_rows(view, FAILED_RESTORES, usize::MAX)?,
             ..Survey::default()

@@ -1,6 +1,5 @@
 //! Runs a file's archive and release jobs, starts its restore, and admits the restore's fill.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -10,17 +9,16 @@ use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::record::archive::ArchiveJob;
 use stripefs_controller_state::record::{FileRecord, MigrationIntent};
-use stripefs_flow::Backoff;
-use stripefs_layout::{BootTime, Coding, MIB, MigrationId, ObjectId, Placement};
+use stripefs_layout::{BootTime, Coding, MIB, MigrationId, Placement};
 use stripefs_planning::allocation::has_draining_target;
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::restripe::{FillPlan, plan_fill};
 use stripefs_protocol::archive::ArchiveError;
-use stripefs_protocol::metadata::{MetadataError, RouteFailure, WaitReason};
+use stripefs_protocol::metadata::{MetadataError, WaitReason};
 use stripefs_protocol::storage::StorageError;
 
 use super::admission::{Admission, build_request};
-use super::{Demand, Event, Reconciler, Step};
+use super::{Event, Reconciler, Step};
 use crate::archive::job::Job;
 use crate::scheduler::slots::SlotRequest;
 
@@ -30,8 +28,6 @@ const JOB_RETRY_DELAY: Duration = Duration::from_secs(1);
 const LIMITED_RESTORE_TIME_SLICE: Duration = Duration::from_secs(2);
 /// The read that starts a restore has the tier to itself for this long.
 const FILL_DELAY: Duration = Duration::from_millis(250);
-/// How long a primary lacks the tier before another member takes its role. That is in vain if all servers lack it.
-const PRIMARY_CHANGE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(300));
 const SMALL_RESTORE_BYTES: u64 = 4 * MIB;
 
 struct RunningJob(AbortHandle);
@@ -77,8 +73,6 @@ pub struct RestoreState {
     /// The bandwidth limit of a requested restore that has not started.
     pub demand: Option<Option<u64>>,
     fill_start_time: BootTime,
-    /// For each object that has lacked the tier, the changes of its primary and the time of the next one.
-    primary_changes: BTreeMap<ObjectId, (u32, Option<BootTime>)>,
     pub admission: Admission,
 }
 
@@ -145,7 +139,6 @@ impl Reconciler {
         if !step.record.is_released() {
             self.restore.demand = None;
             self.plan_restore_error(step);
-            self.demote_primaries_without_tier(step);
             return false;
         }
         if self.restore.demand.is_some() || self.generation.has_write_demands() {
@@ -192,33 +185,6 @@ impl Reconciler {
         trackers
             .filter(|tracker| !tracker.fill.is_finished())
             .map(|tracker| tracker.fill.source_error.as_ref())
-    }
-
-    /// Only an object's primary reads the tier, and one server may lack it while the others have it.
-    fn demote_primaries_without_tier(&mut self, step: &mut Step) {
-        let record = step.record;
-        if record.get_restore().is_none() {
-            return self.restore.primary_changes.clear();
-        }
-        for object in record.list_current_objects() {
-            let error = &self.get_tracker(object).fill.source_error;
-            if !matches!(error, Some(StorageError::Archive(ArchiveError::Unavailable(_)))) {
-                self.restore.primary_changes.entry(object.id).and_modify(|(_, due_time)| *due_time = None);
-                continue;
-            }
-            let (count, due_time) = self.restore.primary_changes.entry(object.id).or_default();
-            // The second change waits much longer, so that the new primary answers first.
-            if step.is_due(*due_time.get_or_insert(step.now + PRIMARY_CHANGE_BACKOFF.get_delay(4 * *count))) {
-                (*count, *due_time) = (*count + 1, None);
-                let (epoch, target) = (object.get_epoch(), object.get_primary().target);
-                let failure = RouteFailure { object: object.id, epoch, target, is_unreachable: true };
-                // A report locks the cluster map, which this step holds.
-                let (controller, file) = (step.controller.clone(), step.file);
-                step.controller.runtime.spawn(async move {
-                    controller.submit_demands(file, [Demand::RouteFailure(failure)], None);
-                });
-            }
-        }
     }
 
     fn plan_restore_error(&mut self, step: &mut Step) {

@@ -73,7 +73,9 @@ impl FillState {
 pub(super) fn describe_backing(step: &Step, object: &ObjectRecord) -> Option<Box<Backing>> {
     let backing = step.record.backing.as_ref().filter(|_| object.freeze.is_none())?;
     let source = match &backing.source {
-        SourceRecord::Archive(copy) => BackingSource::Archive(*copy),
+        SourceRecord::Archive(copy) => {
+            BackingSource::Archive(*copy, crate::archive::list_relays(step.cluster, object.id))
+        }
         SourceRecord::Objects { layout, overflow } => BackingSource::Objects(FrozenLayout {
             layout: layout.clone(),
             objects: step

@@ -9,6 +9,7 @@ use stripefs_controller_state::record::{FileRecord, SealState, SyncReason};
 use stripefs_layout::{BootTime, Generation};
 use stripefs_planning::allocation;
 use stripefs_planning::cluster::TICK_INTERVAL;
+use stripefs_planning::failover::is_object_lost;
 use stripefs_planning::groups::needs_groups;
 use stripefs_planning::hash::hash_pair;
 use stripefs_protocol::metadata::{MetadataError, estimate_stored_bytes};
@@ -70,7 +71,18 @@ impl Reconciler {
     }
 
     pub(super) fn update_committed_generation(&mut self, &Step { record, cluster, .. }: &Step) {
-        let generations = self.objects.values().map(|tracker| tracker.configure.get_committed_generation());
+        // No client writes to a sealed file, and a returned disk gets the generation before it serves. So a lost object
+        // must not make the others unreadable, unless the record has to keep a truncate for it.
+        let omits_lost_objects = record.seal_state == SealState::Sealed
+            && record
+                .pending_changes
+                .iter()
+                .all(|change| change.truncate_offset.or(change.backing_length).is_none());
+        let objects = record.objects.iter();
+        let generations = objects.map(|object| match omits_lost_objects && is_object_lost(cluster, object) {
+            true => record.generation,
+            false => self.objects[&object.id].configure.get_committed_generation(),
+        });
         let committed = generations.min().unwrap_or_default().max(record.confirmed_generation);
         self.progress.committed_generation = self.progress.committed_generation.max(committed);
         // A sweep also voids the fragments in flight, which wait in the same queues as its calls.
@@ -151,6 +163,13 @@ impl Reconciler {
                     let (components, uses_draining_servers) = (Vec::new(), false);
                     step.changes.push(FileChange::PrepareWrite { components, uses_draining_servers });
                 }
+            }
+            if step.record.seal_state == SealState::Sealing
+                && step.changes.is_empty()
+                && step.record.get_clean_copy().is_some()
+                && step.record.objects.iter().any(|object| is_object_lost(step.cluster, object))
+            {
+                step.changes.push(FileChange::KeepTotals);
             }
             state.idle_since = None;
             return;

@@ -207,10 +207,8 @@ impl Controller {
     }
 
     /// Call after a change of the file's owner, mode or ACL.
-    pub fn notify_permissions_changed(&self, file: FileId) {
-        if self.load_file(file).is_ok_and(|record| record.archive.stored.is_some()) {
-            self.manifest_updates.queue_file(file);
-        }
+    pub fn notify_permissions_changed(&self) {
+        self.manifest_queue_change.notify_one();
     }
 
     /// Call after a command of the namespace has changed or deleted the file, or queued a migration of it.
@@ -220,9 +218,8 @@ impl Controller {
             return self.wake_reconciler(file);
         };
         self.locks.revoke_locks(file, record.generation);
-        // The objects of an online file store its label.
-        if record.archive.stored.is_some() && record.list_current_objects().next().is_none() {
-            self.manifest_updates.queue_file(file);
+        if record.archive.stored.is_some() {
+            self.manifest_queue_change.notify_one();
         }
         if !record.queued_migrations.is_empty() {
             self.queue_change.notify_waiters();

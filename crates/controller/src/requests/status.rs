@@ -64,6 +64,7 @@ impl Controller {
             Ok(DataStatus {
                 object_count: counters.object_count,
                 degraded_object_count: survey.degraded_object_count.min(counters.object_count),
+                unrepairable_object_count: survey.unrepairable_object_count,
                 repair_blocker: repair_blocker.map(|(reason, _)| reason),
                 retired_replica_count: counters.retired_replica_count,
                 queued_migration_count: counters.queued_migration_count - upload_count,

@@ -85,6 +85,7 @@ pub(crate) fn set_acl(
             inode.mode &= !SET_GID;
         }
         store_access_acl(transaction, &mut inode, acl)?;
+        stripefs_controller_state::queue_manifest_update(transaction, request.file, true)?;
     }
     inode.mark_changed(now);
     inode.save_inode(transaction);

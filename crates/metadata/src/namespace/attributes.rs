@@ -1,6 +1,7 @@
 //! `stat`, `chmod`, `chown`, `truncate`, `utimensat` and `setstripe`.
 
 use stripefs_consensus::{StoreError, Transaction, View};
+use stripefs_controller_state::queue_manifest_update;
 use stripefs_controller_state::{FileSummary, get_file_summary};
 use stripefs_layout::{FileId, MAX_FILE_SIZE, Timestamp};
 use stripefs_protocol::metadata::{
@@ -110,6 +111,7 @@ pub(crate) fn set_attributes(
     let SetAttributes { user, file, changes, .. } = request;
     let mut inode = get_inode(transaction, *file)?;
     check_changes(&inode, request)?;
+    let old_permissions = (inode.uid, inode.gid, inode.mode);
 
     let clears_privileges = changes.clears_privileges || changes.uid.is_some() || changes.gid.is_some();
     if !inode.is_directory() && (clears_privileges || changes.size.is_some()) {
@@ -140,6 +142,7 @@ pub(crate) fn set_attributes(
     }
     inode.mark_changed(now);
     inode.save_inode(transaction);
+    queue_manifest_update(transaction, *file, old_permissions != (inode.uid, inode.gid, inode.mode))?;
     get_attributes(transaction, *file)
 }
 
@@ -158,6 +161,7 @@ pub(crate) fn set_striping(
                 request.file,
                 &striping.unwrap_or_default(),
             )?;
+            queue_manifest_update(transaction, request.file, false)?;
         }
         Content::Directory { default_striping, .. } => {
             striping

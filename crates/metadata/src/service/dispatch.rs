@@ -187,9 +187,8 @@ impl Leader {
                 encode_response::<SetAttributes>(self.set_attributes(request).await?)
             }
             Request::SetExtendedAttribute(request) if namespace::is_acl_attribute(&request.name) => {
-                let file = request.file;
                 let response = self.commit_change(Change::SetAcl(request)).await;
-                self.controller.notify_permissions_changed(file);
+                self.controller.notify_permissions_changed();
                 encode_response::<SetExtendedAttribute>(response?)
             }
             Request::SetExtendedAttribute(request) => {
@@ -366,7 +365,7 @@ impl Leader {
         };
         let committed: Attributes = self.commit_change(Change::SetAttributes(request)).await?;
         if changes_permissions {
-            self.controller.notify_permissions_changed(file);
+            self.controller.notify_permissions_changed();
         }
         if old_inode.is_some_and(|old| (old.uid, old.gid) != (committed.uid, committed.gid)) {
             self.controller.notify_owner_changed(file);

@@ -10,6 +10,8 @@ pub struct DataStatus {
     /// Objects with fewer complete and reachable replicas in the write set than their copy count, and coding groups
     /// with a shard that is offline or may lack fragments.
     pub degraded_object_count: u64,
+    /// Those of them whose repair needs bytes that have no intact copy.
+    pub unrepairable_object_count: u64,
     /// Why one of them has recently found no destination for its repair.
     pub repair_blocker: Option<String>,
     /// Replicas that await deletion.

@@ -9,15 +9,17 @@ use stripefs_layout::ArchiveCopyId;
 use stripefs_protocol::archive::{ArchiveError, TierConfiguration, TierIdentity};
 use tokio::sync::{Notify, OnceCell};
 
+use super::relay::TierRoute;
 use crate::node::Node;
 
 const MAX_READER_COUNT: usize = 256;
 
 type ReaderCell = Arc<OnceCell<Arc<CopyReader>>>;
 
-struct Revision {
+pub(super) struct Revision {
     configuration: TierConfiguration,
     archive: OnceCell<Archive>,
+    pub route: TierRoute,
     /// The most recently used first.
     readers: Mutex<VecDeque<(ArchiveCopyId, ReaderCell)>>,
 }
@@ -36,7 +38,12 @@ impl ArchiveCache {
 
     pub fn update_configuration(&self, configuration: TierConfiguration) {
         tracing::info!(location = ?configuration.location.to_string(), "using the archive tier");
-        let revision = Revision { configuration, archive: OnceCell::new(), readers: Mutex::default() };
+        let revision = Revision {
+            configuration,
+            archive: OnceCell::new(),
+            route: TierRoute::default(),
+            readers: Mutex::default(),
+        };
         *self.0.lock() = Some(Arc::new(revision));
         self.1.notify_waiters();
     }
@@ -60,7 +67,7 @@ impl ArchiveCache {
         }
     }
 
-    fn get_current(&self, min_revision: u64) -> Result<Arc<Revision>, ArchiveError> {
+    pub(super) fn get_current(&self, min_revision: u64) -> Result<Arc<Revision>, ArchiveError> {
         let current = self.0.lock().clone().filter(|current| current.configuration.revision >= min_revision);
         current.ok_or_else(|| ArchiveError::Unavailable("the storage server lacks its configuration".into()))
     }
@@ -82,9 +89,13 @@ impl Node {
     }
 
     /// Reads each manifest once for all of this server's objects.
-    pub(crate) async fn get_copy_reader(&self, copy: ArchiveCopyId) -> Result<Arc<CopyReader>, ArchiveError> {
+    pub(crate) async fn get_copy_reader(
+        &self,
+        min_revision: u64,
+        copy: ArchiveCopyId,
+    ) -> Result<Arc<CopyReader>, ArchiveError> {
         let cell = {
-            let current = self.archive.get_current(0)?;
+            let current = self.archive.get_current(min_revision)?;
             let mut readers = current.readers.lock();
             let index = readers.iter().position(|(id, _)| *id == copy);
             let (_, cell) = index.and_then(|index| readers.remove(index)).unwrap_or_default();

@@ -1,6 +1,7 @@
 //! Transfers between this server and the archive tier.
 
 mod cache;
+mod relay;
 mod upload;
 
 use std::any::TypeId;
@@ -8,17 +9,21 @@ use std::sync::Arc;
 
 pub(crate) use cache::ArchiveCache;
 use stripefs_archive::{COPIES_PER_GROUP, Manifest};
-use stripefs_layout::ArchiveCopyId;
-use stripefs_protocol::Call;
+use stripefs_layout::{ArchiveCopyId, MAX_FILE_SIZE, MAX_STRIPE_SIZE};
 use stripefs_protocol::archive::{
-    AccessTier, ChunkRun, ListChunks, ListCopies, ProbeTier, TierAction, UploadChunk, UploadOutcome,
+    AccessTier, ChunkRun, ListChunks, ListCopies, MapCopy, ProbeTier, ReadCopy, TierAction, UploadChunk,
+    UploadOutcome,
 };
 use stripefs_protocol::backup::{AccessBackups, BackupId, FindNewestBackup};
-use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::storage::{MapResponse, StorageError};
+use stripefs_protocol::{Call, Payload};
 use stripefs_rpc::Responder;
 
+use crate::client_requests::check_range;
 use crate::node::Node;
 use crate::target::Target;
+
+pub(crate) const MAX_MAPPED_RANGE_COUNT: usize = 1024;
 
 /// Answers a call from a task of its own.
 pub(crate) fn spawn_call<C, F>(node: &Arc<Node>, call: C, responder: Responder, serve: fn(Arc<Node>, C) -> F)
@@ -57,6 +62,7 @@ pub(crate) async fn probe_tier(node: Arc<Node>, call: ProbeTier) -> Result<(), S
 pub(crate) async fn access_tier(node: Arc<Node>, call: AccessTier) -> Result<(), StorageError> {
     let archive = node.get_archive(call.tier_revision).await?;
     Ok(match call.action {
+        TierAction::CheckMarker => node.check_marker().await,
         TierAction::VerifyChunk(copy, chunk) => archive.verify_chunk(copy, chunk.first, chunk.table).await,
         TierAction::WriteManifest(copy, description, label, chunks) => {
             archive.write_manifest(Manifest { copy, description, label: Some(*label), chunks }).await
@@ -66,6 +72,19 @@ pub(crate) async fn access_tier(node: Arc<Node>, call: AccessTier) -> Result<(),
         TierAction::CheckCopy(copy) => archive.check_copy(copy).await,
         TierAction::DeleteCopy(copy) => archive.delete_copy(copy).await,
     }?)
+}
+
+pub(crate) async fn map_copy(node: Arc<Node>, call: MapCopy) -> Result<MapResponse, StorageError> {
+    check_range(&call.range, MAX_FILE_SIZE)?;
+    let reader = node.get_copy_reader(call.tier_revision, call.copy).await?;
+    let (data_ranges, end) = reader.map_data(call.range, MAX_MAPPED_RANGE_COUNT).await?;
+    Ok(MapResponse { data_ranges, end })
+}
+
+pub(crate) async fn read_copy(node: Arc<Node>, call: ReadCopy) -> Result<Vec<(u64, Payload)>, StorageError> {
+    check_range(&call.range, MAX_STRIPE_SIZE)?;
+    let parts = node.get_copy_reader(call.tier_revision, call.copy).await?.read_data(call.range).await?;
+    Ok(parts.into_iter().map(|(offset, data)| (offset, Payload::new(data))).collect())
 }
 
 pub(crate) async fn list_chunks(node: Arc<Node>, call: ListChunks) -> Result<Vec<ChunkRun>, StorageError> {

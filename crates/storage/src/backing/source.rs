@@ -54,7 +54,9 @@ pub(super) fn open_source(
     routes: &SharedRoutes,
 ) -> Arc<dyn Source> {
     match source {
-        BackingSource::Archive(copy) => Arc::new(ArchiveSource { node: target.node.clone(), copy: *copy }),
+        BackingSource::Archive(copy, peers) => {
+            Arc::new(ArchiveSource { node: target.node.clone(), copy: *copy, peers: peers.clone() })
+        }
         BackingSource::Objects(layout) => {
             Arc::new(FrozenSource::new(target.clone(), layout.clone(), routes.clone()))
         }

@@ -397,3 +397,24 @@ fn the_cluster_starts_after_all_metadata_addresses_have_changed() {
         assert_contains(&status, &cluster.get_address(NodeName::for_metadata(index)).unwrap())
     });
 }
+
+#[test]
+fn the_intact_stripes_of_a_damaged_file_are_readable_and_wait_names_the_damage() {
+    let (cluster, mut model) = (&TestCluster::start(4, 1), Model::default());
+    // Three objects use every pair of the three servers, so the loss of two servers takes exactly one.
+    model.create_file(cluster, "file", "-c 3 -S 1M -o 1-3", 3 * MIB);
+    cluster.run_command("metadata backup tier");
+    let report = cluster.restore_metadata("nodes/archive --lost storage-[2-3]", 0..2, 3);
+    assert_eq!(model.find_entry(&report, "file")["state"], "damaged");
+    let file = fs::File::open(model.get_path(cluster, &report, "file")).unwrap();
+    let size = file.metadata().unwrap().len() as usize;
+    let read_unit = |offset: usize| {
+        let mut data = vec![0; MIB];
+        let result = std::os::unix::fs::FileExt::read_exact_at(&file, &mut data, offset as u64);
+        result.map(|()| assert!(data == model.0["file"].1[offset..offset + MIB], "offset {offset}"))
+    };
+    let errors = Vec::from_iter((0..size).step_by(MIB).filter_map(|offset| read_unit(offset).err()));
+    assert_eq!(size / MIB - errors.len(), 2, "{errors:?}");
+    assert!(errors.iter().all(|error| error.raw_os_error() == Some(libc::EIO)), "{errors:?}");
+    assert_contains(&cluster.run_failing_command("wait"), "1 damaged files");
+}

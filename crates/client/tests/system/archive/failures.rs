@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stripefs_archive::{MemoryTier, TierOpener};
+use stripefs_archive::{Archive, MemoryTier, Tier, TierOpener};
 use stripefs_protocol::archive::TierLocation;
 use stripefs_protocol::metadata::ConfigureTier;
 use stripefs_rpc::{Lane, Transport};
@@ -290,4 +290,97 @@ async fn a_released_file_survives_the_loss_of_the_only_server_that_has_read_it()
     sleep_seconds(60).await;
     assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
     assert_eq!(fixture.get_residency().await, Residency::Online);
+}
+
+const FAILED_TIER: TierFaults = TierFaults { max_delay: Duration::ZERO, error_percent: 100, ..SLOW_TIER };
+const HUNG_TIER: TierFaults = TierFaults { max_delay: Duration::from_secs(10_000_000), ..SLOW_TIER };
+
+impl Fixture {
+    /// Restarts the first `server_count` servers with a tier of their own that has `faults`.
+    async fn break_tier_on_servers(&mut self, server_count: usize, faults: TierFaults) {
+        let broken_tier = MemoryTier::new(Runtime::new(VirtualEnvironment::new()));
+        broken_tier.set_faults(faults);
+        let opener = TierOpener::from_tier(Arc::new(broken_tier));
+        for index in 0..server_count {
+            let disk = self.cluster.disks[index].take_snapshot();
+            self.cluster
+                .restart_server_with(index, disk, |_, options| options.tier_opener = opener.clone())
+                .await;
+            sleep_seconds(10).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_released_file_is_readable_if_only_one_server_reaches_the_tier() {
+    for (faults, is_paused) in [(FAILED_TIER, false), (FAILED_TIER, true), (HUNG_TIER, false)] {
+        let mut fixture = Fixture::start().await;
+        fixture.archive_and_release().await;
+        sleep_seconds(10).await;
+        fixture.break_tier_on_servers(fixture.cluster.disks.len() - 1, faults).await;
+        let pause = |id| PauseMigrations { id, ids: None, is_paused };
+        fixture.client.get_administration().call_with_id(pause).await.unwrap();
+        assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
+        sleep_seconds(20).await;
+        assert!(is_paused || fixture.get_residency().await == Residency::Online);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_and_verifications_pass_a_server_whose_tier_hangs() {
+    let mut fixture = Fixture::start().await;
+    sleep_seconds(10).await;
+    fixture.break_tier_on_servers(1, HUNG_TIER).await;
+    timeout(Duration::from_secs(30), fixture.archive_and_release())
+        .await
+        .expect("no call waits for that server");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_completes_the_manifest_updates_of_its_predecessor() {
+    let fixture = Fixture::start().await;
+    fixture.archive_and_release().await;
+    fixture.cluster.tier.set_faults(FAILED_TIER);
+    let changes = AttributeChanges { mode: Some(0o600), uid: Some(7), ..AttributeChanges::default() };
+    fixture.client.set_attributes(ROOT, fixture.file.get_id(), changes, false).await.unwrap();
+    fixture.file.set_size(UNIT).await.unwrap();
+    fixture.cluster.consensus.set_leader(None, Default::default());
+    sleep_seconds(1).await;
+    fixture.cluster.consensus.set_leader(Some(0), Default::default());
+    sleep_seconds(10).await;
+    fixture.cluster.tier.set_faults(TierFaults::default());
+    sleep_seconds(10).await;
+    let tier: Arc<dyn Tier> = Arc::new(fixture.cluster.tier.clone());
+    let archive = Archive::list_archives(&tier).await.unwrap().remove(0);
+    let copy = archive.list_copies(archive.list_groups().await.unwrap()[0]).await.unwrap()[0];
+    let manifest = archive.open_updated_copy(copy).await.unwrap().get_manifest().clone();
+    let (description, label) = (manifest.description, manifest.label.unwrap());
+    assert_eq!((description.mode & 0o777, description.uid, label.size), (0o600, 7, UNIT));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_truncate_of_a_sparse_released_file_frees_the_bytes_that_it_removes() {
+    let fixture = Fixture::start().await;
+    fixture.file.write_at(3 * SIZE, create_data(1, SIZE)).await.unwrap();
+    fixture.archive_and_release().await;
+    fixture.file.set_size(3 * SIZE + UNIT).await.unwrap();
+    sleep_seconds(10).await;
+    let attributes = fixture.client.look_up_name(ROOT, FileId::ROOT, b"file").await.unwrap();
+    assert_eq!(attributes.stored_bytes, SIZE + UNIT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_recovers_a_lost_object_after_a_new_generation() {
+    let fixture = Fixture::start().await;
+    fixture.run_action(ArchiveAction::Archive).await.unwrap();
+    let (servers, addresses): (Vec<_>, Vec<_>) = fixture.list_replicas().await.into_iter().unzip();
+    addresses.into_iter().for_each(|address| fixture.cluster.stop_server(address));
+    sleep_seconds(10).await;
+    let request = SetServerState { servers, state: ServerState::Removed };
+    fixture.client.get_administration().call(request).await.unwrap();
+    let changes =
+        AttributeChanges { modification_time: Some(TimeChange::Now), ..AttributeChanges::default() };
+    fixture.client.set_attributes(ROOT, fixture.file.get_id(), changes, false).await.unwrap();
+    fixture.run_action(ArchiveAction::Release).await.unwrap();
+    assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
 }

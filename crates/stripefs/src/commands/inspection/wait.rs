@@ -14,6 +14,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Exceeds the time after which the leader notices a silent node, which until then still counts as up.
 const SETTLING_TIME: Duration = Duration::from_millis(1500);
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// Within this time, the leader notices that the disk of a damaged file has returned.
+const DAMAGE_CONFIRMATION_TIME: Duration = Duration::from_secs(12);
 /// A busy follower always lacks a few log entries.
 const MAX_REPLICA_LAG: u64 = 64;
 
@@ -61,14 +63,31 @@ fn describe_missing_node(status: &ClusterStatus) -> Option<String> {
         .or(domains.map(|check| format!("of the failure domains, {}", check.summary)))
 }
 
+fn has_only_damage_left(status: &ClusterStatus) -> bool {
+    (1..=status.data.unrepairable_object_count).contains(&status.data.degraded_object_count)
+        && !status.data.are_counts_outdated
+        && describe_missing_node(status).is_none()
+}
+
 impl WaitArguments {
     pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
         let start_time = Instant::now();
         let (mut settled_time, mut report_time) = (start_time + SETTLING_TIME, start_time + REPORT_INTERVAL);
+        let mut damage_time = None;
         loop {
             let query_time = Instant::now();
-            let (missing_node, degraded_count) = match administration.get_status().await {
+            let result = administration.get_status().await;
+            if let Some(status) = result.as_ref().ok().filter(|status| has_only_damage_left(status)) {
+                ensure!(
+                    damage_time.get_or_insert(query_time).elapsed() < DAMAGE_CONFIRMATION_TIME,
+                    "all other data has its copies, but {} damaged files cannot be repaired; `status --list-files` lists them",
+                    status.data.damaged_file_count
+                );
+            } else {
+                damage_time = None;
+            }
+            let (missing_node, degraded_count) = match result {
                 Ok(status) => (describe_missing_node(&status), status.data.degraded_object_count),
                 Err(error) if error.is_retryable() => (Some(error.to_string()), 0),
                 Err(error) => return Err(error.into()),
