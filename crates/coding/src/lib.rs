@@ -96,6 +96,11 @@ impl ShardClient {
         }
     }
 
+    /// Returns whether a shard has refused one of this node's fragments for lack of space in the last hour.
+    pub fn has_recent_refusal(&self) -> bool {
+        self.loads.lock().has_recent_refusal(self.runtime.get_boot_time())
+    }
+
     /// Returns whether reads should prefer another source to `target`.
     pub fn is_silent(&self, target: TargetId) -> bool {
         self.loads.lock().is_silent(target, self.runtime.get_boot_time())

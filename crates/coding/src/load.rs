@@ -35,6 +35,7 @@ const FULL_DURATION: Duration = Duration::from_millis(500);
 pub(crate) const FREE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A target's shortage of space ends once it has not counted as full for this long.
 const SHORTAGE_MEMORY: Duration = Duration::from_secs(5);
+const REFUSAL_MEMORY: Duration = Duration::from_secs(3600);
 const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
 /// With this many times the free space of a full target, another one is not about to be full too.
 const AMPLE_SPACE_FACTOR: u64 = 16;
@@ -198,6 +199,10 @@ impl LoadTable {
         load.shortage_start.get_or_insert(now);
         load.full_end = self.last_full_end;
         load.full_start.get_or_insert(now);
+    }
+
+    pub fn has_recent_refusal(&self, now: BootTime) -> bool {
+        self.last_full_end > BootTime::default() && now < self.last_full_end + REFUSAL_MEMORY
     }
 
     /// Returns whether a group lacks space for a whole codeword, and frees may be about to change that.

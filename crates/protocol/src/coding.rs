@@ -143,7 +143,7 @@ pub struct PutFragment {
     pub priority: Option<CopyPriority>,
     /// The writer is probably replacing data. It only affects the pace of a running copy.
     pub is_overwrite: bool,
-    /// From [`CodingGroup::spans_pools`]. The primary's budget may then be that of another pool.
+    /// From [`CodingGroup::spans_pools`], unless the write is known to replace data. The primary's budget may then be that of another pool.
     pub spans_pools: bool,
     pub key: FragmentKey,
     pub data: Payload,

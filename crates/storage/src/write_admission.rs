@@ -39,8 +39,6 @@ pub(crate) struct WriteCheck {
     /// 1 for inline data.
     data_count: u8,
     has_groups: bool,
-    /// The account includes the bytes that the object's fill has yet to store.
-    is_fill_reserved: bool,
 }
 
 impl Driver {
@@ -64,7 +62,6 @@ impl Driver {
             range: offset.map(|offset| offset..offset + length),
             data_count,
             has_groups: !self.groups.is_empty(),
-            is_fill_reserved: self.backing.as_ref().is_none_or(|backing| backing.is_fill_reserved()),
         })
     }
 
@@ -108,9 +105,7 @@ impl WriteCheck {
             let run_ranges = runs.iter().map(|run| run.range.clone()).collect();
             let is_unfilled =
                 !subtract_ranges(intersect_ranges(&mapped, &backed_range), run_ranges).is_empty();
-            if is_unfilled && !self.is_fill_reserved {
-                return Ok(SpaceEffect::Growth);
-            } else if runs.iter().flat_map(|run| &run.reference).any(is_expanded)
+            if runs.iter().flat_map(|run| &run.reference).any(is_expanded)
                 || (is_unfilled && self.has_groups && self.data_count == 1)
             {
                 effect = SpaceEffect::Expansion;

@@ -1,10 +1,12 @@
 //! Stores the data of a large write on the file's shards, so that its attempts carry only a reference.
 
+use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use stripefs_coding::{Codeword, ShardAccess, get_data_count, is_referable};
-use stripefs_layout::{Generation, ObjectId};
+use stripefs_layout::{Generation, ObjectId, subtract_ranges};
 use stripefs_protocol::coding::ReferenceSlice;
 use stripefs_protocol::storage::Operation;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
@@ -120,6 +122,13 @@ impl OpenFile {
         }
     }
 
+    /// Returns false unless the primary confirms promptly that `range` has no hole.
+    async fn has_only_data(self: &Arc<Self>, view: &LayoutView, object: ObjectId, range: Range<u64>) -> bool {
+        let query = self.list_changed_ranges(view, object, range.clone(), None);
+        let result = self.context.runtime.run_with_timeout(SILENCE_TIMEOUT / 4, query).await;
+        matches!(result, Ok(Ok(Some(ranges))) if subtract_ranges(range, ranges.clone()).is_empty())
+    }
+
     /// Returns false after a timeout.
     pub(super) async fn wait_for_next_generation(self: &Arc<Self>, view: &LayoutView) -> bool {
         if self.get_generation() == view.get_generation() {
@@ -144,7 +153,15 @@ impl OpenFile {
         };
         let (is_overwrite, generation) =
             (self.write_pattern.lock().record_write(offset), view.get_generation());
-        let access = ShardAccess { is_overwrite, ..self.access_shards(view, object) };
+        let mut groups = Cow::Borrowed(&view.groups[..]);
+        // A full pool refuses the fragments of a file that spans pools, since its shards cannot tell an overwrite.
+        if groups.iter().any(|group| group.spans_pools)
+            && self.context.shards.has_recent_refusal()
+            && Box::pin(self.has_only_data(view, object, offset..offset + data.data.len() as u64)).await
+        {
+            groups.to_mut().iter_mut().for_each(|group| group.spans_pools = false);
+        }
+        let access = ShardAccess { is_overwrite, groups: &groups, ..self.access_shards(view, object) };
         let Some(slice) =
             self.context.shards.store_data(access, generation, &data.data, &mut write.codeword).await
         else {

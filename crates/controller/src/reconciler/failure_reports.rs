@@ -270,6 +270,17 @@ impl Reconciler {
     }
 }
 
+/// Deletions do not count here, because each replica that has left the pool is one.
+fn is_blocked_by_pool(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
+    let is_at_limit = |replica: &Replica| cluster.get_pool(replica.target).space.is_at_limit();
+    let primary = object.get_primary();
+    if is_at_limit(primary) {
+        cluster.stays_at_limit(primary.target)
+    } else {
+        object.list_copies().any(is_at_limit)
+    }
+}
+
 fn has_copy_in_full_pool(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
     object.list_copies().any(|copy| cluster.is_pool_full(copy.target))
 }
@@ -352,7 +363,7 @@ fn collect_failures(
             FailureKind::Corrupt | FailureKind::Full => failures.full_or_corrupt_replicas.push(replica.id),
             FailureKind::BudgetExhausted => {
                 failures.needs_other_pool =
-                    has_copy_in_full_pool(cluster, object) && cluster.has_pool_below_limit()
+                    is_blocked_by_pool(cluster, object) && cluster.has_pool_below_limit()
             }
         }
     }

@@ -184,9 +184,13 @@ impl ClusterMap {
 
     /// Returns whether the target's pool is at its limit, and outdated usage cannot be the cause.
     pub fn is_pool_full(&self, target: TargetId) -> bool {
+        self.stays_at_limit(target) && !self.has_recent_deletion(&self.get_pool(target))
+    }
+
+    /// Returns whether the target's pool is at its limit, and has been for two heartbeats.
+    pub fn stays_at_limit(&self, target: TargetId) -> bool {
         let pool = self.get_pool(target);
-        pool.limit_tick.is_some_and(|tick| self.tick - tick >= USAGE_DELAY_TICKS)
-            && !self.has_recent_deletion(&pool)
+        pool.space.is_at_limit() && pool.limit_tick.is_some_and(|tick| self.tick - tick >= USAGE_DELAY_TICKS)
     }
 
     pub fn has_pool_below_limit(&self) -> bool {

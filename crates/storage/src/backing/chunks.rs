@@ -163,16 +163,11 @@ impl BackedObject {
         chunk
     }
 
-    /// A restripe has reserved its space. A restore starts without any, and its fill is requested once it has some.
-    pub fn is_fill_reserved(&self) -> bool {
-        self.was_fill_requested.load(std::sync::atomic::Ordering::Relaxed)
-            || matches!(self.source.lock().0, BackingSource::Objects(_))
-    }
-
-    /// Returns whether `pieces`, which only a reader has asked for, are stored.
+    /// Returns whether `pieces`, which only a reader has asked for, are stored. A restripe has reserved its space, but
+    /// a restore starts without any.
     fn admit_read_pieces(&self, pieces: &Pieces) -> bool {
         let length = pieces.iter().map(|(_, payload)| payload.data.len() as u64).sum();
-        let is_reserved = self.is_fill_reserved();
+        let is_reserved = matches!(self.source.lock().0, BackingSource::Objects(_));
         !self.is_provisional.load(Ordering::Relaxed)
             && self.chunks.lock().stores_reads()
             && (is_reserved || self.target.budgets.charge_growth(length, &[]))

@@ -69,7 +69,6 @@ impl BackedObject {
     ) -> Result<(), StorageError> {
         let mut cursor = self.fill_cursor.lock().await;
         self.permits_inline.store(call.permits_inline, Ordering::Relaxed);
-        self.was_fill_requested.store(true, Ordering::Relaxed);
         cursor.mapped_end = cursor.mapped_end.max(backed_range.start);
         if cursor.chunks.is_empty() && cursor.mapped_end >= backed_range.end
             || cursor.lost_chunks.len() >= MAX_LOST_CHUNK_COUNT

@@ -45,7 +45,6 @@ pub(crate) struct BackedObject {
     stripe: Stripe,
     /// From the last `FillObject` call.
     permits_inline: AtomicBool,
-    was_fill_requested: AtomicBool,
     /// Bounds the backed range while the change that sets it is uncommitted.
     uncommitted_end: AtomicU64,
     /// At the last read, no fill could commit.
@@ -96,7 +95,6 @@ impl Driver {
                     id: configure.configuration.identity.object,
                     stripe,
                     permits_inline: AtomicBool::new(false),
-                    was_fill_requested: AtomicBool::new(false),
                     uncommitted_end: AtomicU64::new(0),
                     is_provisional: AtomicBool::new(false),
                     routes,

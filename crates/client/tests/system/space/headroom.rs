@@ -53,7 +53,7 @@ async fn partial_overwrites_of_codewords_succeed_and_return_the_headroom() {
 #[tokio::test(start_paused = true)]
 async fn a_nearly_full_pool_rebuilds_a_server_with_a_narrower_code_or_on_smaller_servers() {
     for (setup, percent) in
-        [(Setup::start([32; 6]).await, 92), (Setup::start([48, 48, 16, 16, 16, 16, 16, 16]).await, 82)]
+        [(Setup::start([32; 6]).await, 95), (Setup::start([48, 48, 16, 16, 16, 16, 16, 16]).await, 85)]
     {
         let file_count = setup.get_available_bytes().await * percent / 100 / (2 * MIB);
         setup.write_files(file_count, 1, 2 * MIB).await;
@@ -202,4 +202,48 @@ async fn writes_to_the_holes_of_a_restriped_file_end_at_the_headroom() {
     sleep_seconds(2).await;
     let size = write_until_full(&file).await;
     assert!((22 * MIB..26 * MIB).contains(&size), "{size}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overwrite_of_a_released_file_succeeds_in_a_full_pool() {
+    let setup = Setup::start([16; 4]).await;
+    let id = setup.write_files(1, 4, 4 * MIB).await[0];
+    for action in [ArchiveAction::Archive, ArchiveAction::Release] {
+        let job = setup.client.get_administration().start_archive_action(id, action, None).await.unwrap();
+        assert_eq!(setup.wait_for_migration(job).await, MigrationPhase::Finished);
+    }
+    sleep_seconds(30).await;
+    write_until_full(&*setup.create_file("filler", 4, &[]).await).await;
+    sleep_seconds(5).await;
+    write_records(&setup.client.open_file(ROOT, id, 6).await.unwrap(), RECORD_BYTES).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_writers_without_a_pool_continue_once_a_small_pool_is_full() {
+    let setup = Setup::start_with_pools([8, 8, 8, 128, 128], 3).await;
+    let write_file = async |index| {
+        let file = setup.create_file(&format!("file-{index}"), 5, &[]).await;
+        for offset in (0..8 * MIB).step_by(UNIT as usize) {
+            assert_eq!(file.write_at(offset, create_data(1, UNIT)).await, Ok(()));
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    setup.cluster.change_durations.iter().for_each(|duration| *duration.lock() = Duration::from_millis(2));
+    join_all((0..8).map(write_file)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn overwrites_keep_their_code_in_a_full_pool_beside_one_with_space() {
+    let setup = Setup::start_with_pools([64, 8, 8, 8, 8, 8, 8, 8], 1).await;
+    let file = setup.create_file("file", 8, &[]).await;
+    let size = write_until_full(&file).await;
+    sleep_seconds(5).await;
+    let old_bytes = setup.sum_stored_bytes(0..8);
+    write_records(&file, size).await.unwrap();
+    sleep_seconds(5).await;
+    assert!(
+        setup.sum_stored_bytes(0..8) < old_bytes + 4 * MIB,
+        "{old_bytes}: {:?}",
+        setup.list_stored_bytes()
+    );
 }
