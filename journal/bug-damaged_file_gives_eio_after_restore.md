@@ -14,4 +14,4 @@ waits for lost objects. `wait` fails, and names the cause, once only damaged fil
 **Cost.** None.
 
 **Failed attempt.** With the remaining objects' sizes alone, a file whose only object was lost was read as empty, without an error.
-An unknown size now ends in a lost stripe.
+An unknown size now includes at least one lost byte.

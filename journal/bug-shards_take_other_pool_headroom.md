@@ -23,3 +23,6 @@ under 8 GiB each to spare.
 | `released_file_overwrite_gets_enospc` | A write to bytes that were only in the tier counted as growth. | It is an overwrite again. `an_overwrite_of_a_released_file_succeeds_in_a_full_pool` |
 | `small_full_pool_fails_other_writes` | Each move out of the full pool counted as a deletion, or lowered its demand for a moment, and so stopped the other moves, while the writes were still refused. | A move needs only a pool that is at its limit now, and `ENOSPC` needs that too. `concurrent_writers_without_a_pool_continue_once_a_small_pool_is_full` |
 | `second_pool_fails_large_overwrites` | A shard cannot tell an overwrite, so it refused those too, and they became whole copies. | After a refusal, a client asks the primary whether the range has data. `overwrites_keep_their_code_in_a_full_pool_beside_one_with_space` |
+
+With the second of those fixes alone, its test still failed: just below the limit, one of eight writers lost the race for each small
+budget for 4 s. Writes now wait for a budget in order of arrival.

@@ -22,3 +22,6 @@ the targets by then.
 
 **Open.** A file that is larger than the free space cannot be repacked (`large_file_overwrites_get_enospc`). That needs a primary
 that recodes ranges in place, which is a new kind of mutation, and was not built.
+
+The same holds while a stopped server has taken the headroom (`small_overwrites_fail_after_approved_stop`, found by a reviewing
+tester, a model). The other targets are then full before the pool counts as nearly full. No fix was tried.

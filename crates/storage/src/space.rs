@@ -8,13 +8,38 @@ use parking_lot::Mutex;
 use stripefs_layout::{BootTime, ReplicaId};
 use stripefs_protocol::metadata::SpaceBudgets;
 use stripefs_protocol::object::Member;
+use tokio::sync::Notify;
 
 /// The controller does not announce the end of a repair that it abandons.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(5);
 
 /// What remains of the budgets of the last heartbeat reply. A charge succeeds unless its budget was exhausted before.
 #[derive(Default)]
-pub(crate) struct TargetBudgets(Mutex<SpaceBudgets>);
+pub(crate) struct TargetBudgets {
+    remaining: Mutex<SpaceBudgets>,
+    granted: Mutex<SpaceBudgets>,
+    grant_signal: Notify,
+    /// Serves the writes that wait for a budget in order of arrival, so that none is refused again and again.
+    queue: tokio::sync::Mutex<()>,
+}
+
+/// Returns the budgets that apply to file data of which each of `members` stores a copy.
+fn list_growth_budgets<'a>(
+    budgets: &'a mut SpaceBudgets,
+    members: &[Member],
+) -> impl Iterator<Item = (&'a mut u64, u64)> {
+    let backups = budgets.backups.iter_mut().filter_map(|pool| {
+        let copies =
+            members.iter().filter(|member| pool.targets.binary_search(&member.location.target).is_ok());
+        let copy_count = copies.count() as u64;
+        (copy_count > 0).then_some((&mut pool.bytes, copy_count))
+    });
+    budgets.growth_bytes.as_mut().map(|bytes| (bytes, 1)).into_iter().chain(backups)
+}
+
+fn permits_growth(budgets: &mut SpaceBudgets, members: &[Member]) -> bool {
+    list_growth_budgets(budgets, members).all(|(bytes, _)| *bytes > 0)
+}
 
 fn charge_budget(budget_bytes: Option<&mut u64>, length: u64) -> bool {
     budget_bytes.is_none_or(|bytes| std::mem::replace(bytes, bytes.saturating_sub(length)) > 0)
@@ -22,31 +47,45 @@ fn charge_budget(budget_bytes: Option<&mut u64>, length: u64) -> bool {
 
 impl TargetBudgets {
     pub fn set_budgets(&self, budgets: SpaceBudgets) {
-        *self.0.lock() = budgets;
+        *self.granted.lock() = budgets.clone();
+        *self.remaining.lock() = budgets;
+        self.grant_signal.notify_waiters();
     }
 
     pub fn is_exhausted(&self) -> bool {
-        self.0.lock().growth_bytes == Some(0)
+        self.remaining.lock().growth_bytes == Some(0)
     }
 
     /// Charges `length` bytes of file data, of which each of `members` stores a copy.
     pub fn charge_growth(&self, length: u64, members: &[Member]) -> bool {
-        let mut budgets = self.0.lock();
-        let mut is_admitted = charge_budget(budgets.growth_bytes.as_mut(), length);
-        for member in members {
-            let mut pools = budgets.backups.iter_mut();
-            let pool = pools.find(|pool| pool.targets.binary_search(&member.location.target).is_ok());
-            is_admitted &= charge_budget(pool.map(|pool| &mut pool.bytes), length);
+        let mut budgets = self.remaining.lock();
+        let is_admitted = permits_growth(&mut budgets, members);
+        for (bytes, copy_count) in list_growth_budgets(&mut budgets, members).filter(|_| is_admitted) {
+            *bytes = bytes.saturating_sub(length * copy_count);
         }
         is_admitted
     }
 
+    /// Like [`Self::charge_growth`], but waits for further budgets until a pool is at its limit.
+    pub async fn wait_for_growth(&self, length: u64, members: &[Member]) -> bool {
+        let _turn = self.queue.lock().await;
+        loop {
+            let grant = self.grant_signal.notified();
+            if self.charge_growth(length, members) {
+                return true;
+            } else if !permits_growth(&mut self.granted.lock(), members) {
+                return false;
+            }
+            grant.await;
+        }
+    }
+
     pub fn charge_expansion(&self, length: u64) -> bool {
-        charge_budget(self.0.lock().expansion_bytes.as_mut(), length)
+        charge_budget(self.remaining.lock().expansion_bytes.as_mut(), length)
     }
 
     pub fn charge_fragment(&self, length: u64) -> bool {
-        charge_budget(self.0.lock().fragment_bytes.as_mut(), length)
+        charge_budget(self.remaining.lock().fragment_bytes.as_mut(), length)
     }
 }
 

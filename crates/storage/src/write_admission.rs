@@ -8,6 +8,7 @@ use stripefs_layout::{ReplicaId, intersect_ranges, subtract_ranges};
 use stripefs_protocol::coding::ReferenceSlice;
 use stripefs_protocol::history::Data;
 use stripefs_protocol::metadata::Problem;
+use stripefs_protocol::object::Member;
 use stripefs_protocol::storage::{Operation, StorageError};
 use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
 
@@ -18,6 +19,8 @@ use crate::target::Target;
 const MAPPED_RANGES_PER_PAGE: usize = 256;
 /// A write does not need its object's backing, so it counts as an overwrite if that is not mapped in this time.
 const BACKING_MAP_TIMEOUT: Duration = Duration::from_millis(250);
+/// A client that is refused after this time tries again.
+const MAX_BUDGET_WAIT: Duration = Duration::from_millis(750);
 
 /// How a write changes the stored bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,6 +39,9 @@ pub(crate) struct WriteCheck {
     replica: ReplicaId,
     /// `None` for an append.
     range: Option<Range<u64>>,
+    length: u64,
+    /// Those that store a copy of the data.
+    members: Vec<Member>,
     /// 1 for inline data.
     data_count: u8,
     has_groups: bool,
@@ -60,6 +66,8 @@ impl Driver {
             target: self.target.clone(),
             replica: self.id,
             range: offset.map(|offset| offset..offset + length),
+            length,
+            members: members.to_vec(),
             data_count,
             has_groups: !self.groups.is_empty(),
         })
@@ -77,15 +85,21 @@ impl Driver {
 impl WriteCheck {
     /// Returns false if the write must be refused. An overwrite never is, since a repack returns what it adds.
     pub async fn admit_write(self) -> bool {
-        let (target, Some(range)) = (&self.target, self.range.clone()) else { return false };
-        let effect = self.find_effect(range.clone()).await.unwrap_or(SpaceEffect::Growth);
-        if effect == SpaceEffect::Expansion {
-            target.run_action(self.replica, None, |driver| driver.map_or((), Driver::report_expansion));
-            if !target.budgets.charge_expansion(range.end - range.start) {
-                target.node.runtime.sleep(HEARTBEAT_INTERVAL).await;
+        let (budgets, runtime) = (&self.target.budgets, &self.target.node.runtime);
+        let effect = match self.range.clone() {
+            Some(range) => self.find_effect(range).await.unwrap_or(SpaceEffect::Growth),
+            None => SpaceEffect::Growth,
+        };
+        if effect == SpaceEffect::Growth {
+            let wait = budgets.wait_for_growth(self.length, &self.members);
+            return runtime.run_with_timeout(MAX_BUDGET_WAIT, wait).await.unwrap_or(false);
+        } else if effect == SpaceEffect::Expansion {
+            self.target.run_action(self.replica, None, |driver| driver.map_or((), Driver::report_expansion));
+            if !budgets.charge_expansion(self.length) {
+                runtime.sleep(HEARTBEAT_INTERVAL).await;
             }
         }
-        effect != SpaceEffect::Growth
+        true
     }
 
     async fn find_effect(&self, mut range: Range<u64>) -> Result<SpaceEffect, StorageError> {

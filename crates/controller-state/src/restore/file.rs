@@ -80,8 +80,8 @@ fn has_later_object(components: &[ComponentObjects], evidence: &FileEvidence) ->
     )
 }
 
-/// Takes the place of a seal, if the file lacks an object. That object may have extended the file, so the size ends
-/// in it: a sequential reader then gets an error instead of an early end of the file.
+/// Takes the place of a seal, if the file lacks an object. That object may have extended the file, so the size includes
+/// a byte of it: a sequential reader then gets an error instead of an early end of the file.
 fn estimate_totals(record: &mut FileRecord, objects: &[FoundObject], disks: &RestoredDisks) {
     let lost_stripes = Vec::from_iter(list_lost_objects(record, disks).map(|object| object.stripe));
     if lost_stripes.is_empty() {
@@ -95,10 +95,9 @@ fn estimate_totals(record: &mut FileRecord, objects: &[FoundObject], disks: &Res
                 record.modification_time.max(found.modification_time.unwrap_or(record.modification_time));
         }
     }
-    let rest = record.size.saturating_sub(1)..MAX_FILE_SIZE;
     let lost_ends =
-        lost_stripes.iter().filter_map(|stripe| Some(stripe.find_owned_range(rest.clone())?.start + 1));
-    record.size = lost_ends.min().unwrap_or(record.size);
+        lost_stripes.iter().filter_map(|stripe| Some(stripe.find_owned_range(0..MAX_FILE_SIZE)?.start + 1));
+    record.size = record.size.max(lost_ends.min().unwrap_or(0));
 }
 
 fn list_lost_objects<'a>(

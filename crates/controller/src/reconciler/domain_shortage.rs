@@ -43,7 +43,7 @@ impl Reconciler {
             Ok(false) => {
                 step.report_repair_blocker("no other failure domain is up and has space for its shard")
             }
-            Err(_) if record.has_backing_work() => {}
+            Err(_) if record.has_backing_work() && record.get_restore().is_none() => {}
             Err(reason) => step.report_repair_blocker(reason),
         }
         let is_repack_queued = repack == Ok(true);

@@ -414,7 +414,7 @@ fn the_intact_stripes_of_a_damaged_file_are_readable_and_wait_names_the_damage()
         result.map(|()| assert!(data == model.0["file"].1[offset..offset + MIB], "offset {offset}"))
     };
     let errors = Vec::from_iter((0..size).step_by(MIB).filter_map(|offset| read_unit(offset).err()));
-    assert_eq!(size / MIB - errors.len(), 2, "{errors:?}");
+    assert_eq!(size.div_ceil(MIB) - errors.len(), 2, "{errors:?}");
     assert!(errors.iter().all(|error| error.raw_os_error() == Some(libc::EIO)), "{errors:?}");
     assert_contains(&cluster.run_failing_command("wait"), "1 damaged files");
 }
