@@ -6,9 +6,14 @@
 
 **Cause.** A backed file reported the greater of its objects' and its backing's bytes, although new writes add to the backing's.
 
-**Fix.** Each replica also counts the bytes that are not from fills. The file reports the backing's bytes plus those, up to its size.
+**Fix.** Each replica also counts its bytes past the backing's end, and the file adds those to the backing's.
 
 **Test.** `writes_during_a_fill_add_to_the_unfilled_bytes`.
 
-**Cost.** Until the fill ends, overwritten bytes of a sparse file count twice, as they are stored. Telling them from writes into holes
-would need a map of the backing.
+**Cost.** A replica's row has one more field.
+
+**Tried and replaced.** Adding all written bytes, up to the size. A reviewer (a model) showed that overwrites of a sparse file then
+counted twice, and gave other files `EDQUOT` (`sparse_overwrite_during_fill_gets_edquot`).
+
+**Not fixed.** Writes into the holes of a sparse file are charged only as the fill proceeds
+(`hole_writes_during_fill_are_not_counted`). Telling them from overwrites needs a map of the backing for each write.

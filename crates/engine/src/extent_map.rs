@@ -63,6 +63,16 @@ impl<D: Data + Clone> Run<D> {
         self.data.as_ref().map_or(0, |_| stripe.count_owned_bytes(self.range.clone()))
     }
 
+    /// Counts the owned bytes that a client has written past the end of the object's backing. A truncate that lowers that end
+    /// erases more than was counted, so a sum must saturate at zero.
+    pub fn count_written_bytes<T>(&self, state: &stripefs_replication::ReplicaState<T>) -> u64 {
+        let backed_end = state.committed.attributes.backed_range.end;
+        if self.is_fill || self.range.end <= backed_end {
+            return 0;
+        }
+        self.clip_to(&(backed_end..u64::MAX)).count_owned_bytes(&state.identity.stripe)
+    }
+
     pub fn count_coded_bytes(&self, stripe: &Stripe) -> u64 {
         if self.get_bytes().is_some() { 0 } else { self.count_owned_bytes(stripe) }
     }

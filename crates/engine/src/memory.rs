@@ -86,13 +86,15 @@ impl Replica {
             |payload: Payload| StoredBytes { bytes: payload.data, is_corrupt: payload.is_damaged };
         let Ok(record) = record.map_data(|content| Ok::<_, Infallible>(content.map_bytes(store_payload)));
         let (stripe, mut overwritten) = (self.state.identity.stripe, Vec::new());
-        self.state.apply_record(record, |extent| {
+        let mut extents = Vec::new();
+        self.state.apply_record(record, |extent| extents.push(extent));
+        for extent in extents {
             let run = Run::from_extent(extent);
             let existing = self.extents.iterate_runs(run.range.clone()).map(Ok::<_, Infallible>);
             let Ok(parts) = run.select_visible_parts(existing, |old| {
                 self.stored_bytes -= old.get_data_length();
                 self.owned_bytes -= old.count_owned_bytes(&stripe);
-                self.written_bytes -= if old.is_fill { 0 } else { old.count_owned_bytes(&stripe) };
+                self.written_bytes = self.written_bytes.saturating_sub(old.count_written_bytes(&self.state));
                 self.coded_bytes -= old.count_coded_bytes(&stripe);
                 overwritten.extend(OverwrittenCodeword::from_run(old));
             });
@@ -100,11 +102,11 @@ impl Replica {
             for part in parts {
                 self.stored_bytes += part.get_data_length();
                 self.owned_bytes += part.count_owned_bytes(&stripe);
-                self.written_bytes += if part.is_fill { 0 } else { part.count_owned_bytes(&stripe) };
+                self.written_bytes += part.count_written_bytes(&self.state);
                 self.coded_bytes += part.count_coded_bytes(&stripe);
                 self.extents.overwrite_run(part);
             }
-        });
+        }
         overwritten
     }
 

@@ -49,7 +49,7 @@ pub struct ReplicaInfo {
     pub owned_bytes: u64,
     /// The part of `owned_bytes` that references hold.
     pub coded_bytes: u64,
-    /// The part of `owned_bytes` that is not from fills.
+    /// The part of `owned_bytes` that lies past the end of the object's backing.
     pub written_bytes: u64,
     pub file_label: FileLabel,
 }

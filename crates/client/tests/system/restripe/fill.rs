@@ -357,12 +357,12 @@ async fn writes_during_a_fill_add_to_the_unfilled_bytes() {
     let (administration, change) = (client.get_administration(), StripingChange::default());
     administration.start_conversion(file.get_id(), change, Placement::default(), Some(1)).await.unwrap();
     sleep_seconds(2).await;
-    // Past the end, into the hole, and over data.
-    for (unit_index, expected_count) in [(42, 42), (0, 44), (10, 44)] {
+    // Over data, across the end, and past it. The hole must not make an overwrite count.
+    for (unit_index, expected_count) in [(10, 40), (41, 41), (50, 43)] {
         file.write_at(unit_index * UNIT, create_data(2, 2 * UNIT)).await.unwrap();
         assert_eq!(client.stat_path(ROOT, "/file").await.unwrap().stored_bytes, expected_count * UNIT);
     }
     drop(file);
     sleep_seconds(60).await;
-    assert_eq!(client.stat_path(ROOT, "/file").await.unwrap().stored_bytes, 44 * UNIT);
+    assert_eq!(client.stat_path(ROOT, "/file").await.unwrap().stored_bytes, 43 * UNIT);
 }

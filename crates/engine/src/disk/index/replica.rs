@@ -201,9 +201,8 @@ impl Replica {
         let row = Arc::make_mut(&mut self.row);
         let parts = run.select_visible_parts(existing, |old| {
             row.stored_bytes -= old.get_data_length();
-            let owned_bytes = old.count_owned_bytes(&row.state.identity.stripe);
-            row.owned_bytes -= owned_bytes;
-            row.written_bytes = row.written_bytes.saturating_sub(if old.is_fill { 0 } else { owned_bytes });
+            row.owned_bytes -= old.count_owned_bytes(&row.state.identity.stripe);
+            row.written_bytes = row.written_bytes.saturating_sub(old.count_written_bytes(&row.state));
             row.coded_bytes -= old.count_coded_bytes(&row.state.identity.stripe);
             old.get_bytes().iter().for_each(|blob| usage.release_bytes(blob, old.get_data_length()));
             overwritten.extend(OverwrittenCodeword::from_run(old));
@@ -211,9 +210,8 @@ impl Replica {
         overwritten.extend(OverwrittenCodeword::from_run(&run).filter(|_| parts.is_empty()));
         for part in parts {
             row.stored_bytes += part.get_data_length();
-            let owned_bytes = part.count_owned_bytes(&row.state.identity.stripe);
-            row.owned_bytes += owned_bytes;
-            row.written_bytes += if part.is_fill { 0 } else { owned_bytes };
+            row.owned_bytes += part.count_owned_bytes(&row.state.identity.stripe);
+            row.written_bytes += part.count_written_bytes(&row.state);
             row.coded_bytes += part.count_coded_bytes(&row.state.identity.stripe);
             row.mapped_end = row.mapped_end.max(part.range.end);
             part.get_bytes().iter().for_each(|blob| usage.retain_bytes(blob, part.get_data_length()));
