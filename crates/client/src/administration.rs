@@ -3,8 +3,8 @@
 use stripefs_layout::{ComponentChange, FileId, MigrationId, Placement, StripingChange};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{
-    ClusterStatus, EvictSession, GetStatus, ListClients, MetadataError, RequestId, SessionState,
-    StartMigration,
+    ClientDescription, ClusterStatus, EvictSession, GetStatus, ListClients, MetadataError, RequestId,
+    SessionState, StartMigration,
 };
 
 use crate::{Client, Result};
@@ -21,11 +21,12 @@ impl Client {
 }
 
 impl Administration {
-    /// Releases the files that are retained for ended sessions, so that the unlinked ones are freed.
+    /// Releases the files that are retained for the ended sessions of each client that `is_dead`, so that the unlinked ones
+    /// are freed.
     #[doc(hidden)]
-    pub async fn evict_retained_sessions(&self) -> Result<()> {
+    pub async fn evict_retained_sessions(&self, is_dead: impl Fn(&ClientDescription) -> bool) -> Result<()> {
         for client in self.call(ListClients { sessions: None }).await? {
-            if client.state == SessionState::Retained {
+            if client.state == SessionState::Retained && is_dead(&client.description) {
                 self.call(EvictSession { session: client.session }).await?;
             }
         }

@@ -1,17 +1,20 @@
 //! Blocking administrator requests, and the checks of a cluster's health.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::LazyLock;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use stripefs_client::{Administration, Client};
 use stripefs_local::{Launcher, NodeName};
 use stripefs_node::configuration::Configuration;
 use stripefs_protocol::Call;
-use stripefs_protocol::metadata::{ClusterStatus, DiskHealth, GetStatus, MetadataError, ServerState};
+use stripefs_protocol::metadata::{
+    ClientDescription, ClusterStatus, DiskHealth, GetStatus, MetadataError, ServerState,
+};
 
 use crate::user::remove_tree_as_owner;
 use crate::workload::ROOT_DIRECTORY_NAME;
@@ -166,14 +169,21 @@ impl Administrator {
         let directory = mount_point.join(ROOT_DIRECTORY_NAME);
         remove_tree_as_owner(&directory).with_context(|| format!("cannot remove {directory:?}"))?;
         let release_and_find_leak = |status: &ClusterStatus| {
-            // The open files of a killed mount would otherwise stay for a day.
-            _ = self.block_on(self.requests.evict_retained_sessions());
+            // The open files of a killed mount would otherwise stay for a day. A running client must release its own.
+            _ = self.block_on(self.requests.evict_retained_sessions(|client| !is_running_locally(client)));
             find_leak(status)
         };
         self.wait_for_status(release_and_find_leak).context("space was leaked")?;
         println!("no replica remains after the removal of all files");
         Ok(())
     }
+}
+
+fn is_running_locally(client: &ClientDescription) -> bool {
+    // A zombie has no executable.
+    client.host_name == rustix::system::uname().nodename().to_string_lossy()
+        && !fs::read_link(format!("/proc/{}/exe", client.pid))
+            .is_err_and(|error| error.kind() == ErrorKind::NotFound)
 }
 
 #[cfg(test)]
@@ -217,6 +227,19 @@ mod tests {
         };
         change(&mut status);
         (find_redundancy_problem(&status).is_some(), find_leak(&status).is_some())
+    }
+
+    #[test]
+    fn only_a_live_process_of_this_host_is_running_locally() {
+        let is_running = |host_name: &str, pid| {
+            is_running_locally(&ClientDescription { host_name: host_name.into(), mount_point: None, pid })
+        };
+        let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let mut child = Command::new("sleep").arg("60").spawn().unwrap();
+        let results = [is_running(&host_name, child.id()), is_running("another host", child.id())];
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert_eq!((results, is_running(&host_name, child.id())), ([true, false], false));
     }
 
     #[test]

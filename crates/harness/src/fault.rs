@@ -19,13 +19,16 @@ pub struct Fault {
     /// More than a single failure, or a failure of the client itself: calls may wait until `end`.
     #[serde(default)]
     pub is_outage: bool,
+    /// All copies of some data may be unreadable: calls may fail with `EIO` until `end`.
+    #[serde(default)]
+    pub hides_data: bool,
     /// The indices of the mounts for which alone this is an outage.
     #[serde(default)]
     pub paused_mounts: Vec<usize>,
     /// The indices of the mounts whose supervisor and worker were both stopped for longer than a page lease.
     #[serde(default)]
     pub stopped_mounts: Vec<usize>,
-    /// The indices of the mounts whose supervisor was killed, or from which all copies of data were hidden: their calls may fail.
+    /// The indices of the mounts whose supervisor was killed: their calls may fail.
     #[serde(default)]
     pub killed_mounts: Vec<usize>,
     /// The indices of the mounts that lost their session, and with it their locks and their unlinked files.

@@ -285,11 +285,6 @@ impl Injector<'_> {
             let mounts = nodes.iter().filter(|node| node.kind == NodeKind::Mount && kinds.contains(&kind));
             mounts.map(|node| node.index).collect()
         };
-        let failing_mounts = if kind.hides_data() {
-            (0..self.cluster.list_nodes(NodeKind::Mount)?.len()).collect()
-        } else {
-            list_mounts(&[KillMount, KillEverything])
-        };
         let line = serde_json::to_string(&Fault {
             kind: kind.get_name(),
             target: if let [node] = nodes { node.to_string() } else { String::new() },
@@ -300,9 +295,10 @@ impl Injector<'_> {
                     kind,
                     EmptyTwoStorage | PauseAllStorage | KillAllServers | KillEverything | CutAllPower
                 ),
+            hides_data: kind.hides_data(),
             paused_mounts: list_mounts(&[PauseMount, PauseMountRepeatedly, ExpireMount]),
             stopped_mounts: list_mounts(&[PauseMount, ExpireMount]),
-            killed_mounts: failing_mounts,
+            killed_mounts: list_mounts(&[KillMount, KillEverything]),
             expired_mounts: list_mounts(&[ExpireMount, EvictMount]),
         })?;
         eprintln!("{line}");

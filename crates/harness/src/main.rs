@@ -35,7 +35,7 @@ enum Command {
     Check {
         history: PathBuf,
         /// One JSON object per fault, with kind, start and end (Unix seconds), and optionally target,
-        /// is_outage, paused_mounts, stopped_mounts, killed_mounts and expired_mounts
+        /// is_outage, hides_data, paused_mounts, stopped_mounts, killed_mounts and expired_mounts
         #[arg(long, value_name = "FILE")]
         faults: Option<PathBuf>,
     },

@@ -61,6 +61,7 @@ pub(crate) struct Cluster {
     pub is_metadata_old: AtomicBool,
     /// The running faults that hide intact data. Together they can hide every copy, and reads then fail.
     pub hidden_disk_count: std::sync::atomic::AtomicUsize,
+    /// Since the cluster was last fully redundant.
     pub has_omitted_disk: std::sync::atomic::AtomicBool,
     pub machines: Mutex<Vec<StorageMachine>>,
     /// The host and the disks of each running clone, by the index of its original.
@@ -72,6 +73,8 @@ pub(crate) struct Cluster {
     pub refusable_hosts: Mutex<BTreeSet<Host>>,
     pub final_counters: Mutex<Vec<FinalCounter>>,
     processes: Mutex<FxHashMap<Host, Arc<Process>>>,
+    /// The process of each client, by the `pid` in its description.
+    client_processes: Mutex<Vec<Arc<Process>>>,
     pub defect: Option<Defect>,
     pub is_overloaded: bool,
 }
@@ -89,7 +92,7 @@ impl Cluster {
         tier.set_faults(HEALTHY_TIER);
         let cluster = Arc::new(Self {
             executor: executor.clone(),
-            network: Network::new(executor),
+            network: Network::new(executor, defect == Some(Defect::SkipSessionClose)),
             recorder: recorder.clone(),
             consensus: MemoryCluster::new(
                 Arc::new(MetadataStateMachine),
@@ -105,6 +108,7 @@ impl Cluster {
             hidden_disk_count: 0.into(),
             has_omitted_disk: false.into(),
             client_count: random.draw_number(2..=4),
+            client_processes: Mutex::default(),
             clones: Mutex::default(),
             machines: Mutex::default(),
             controller_options: ControllerOptions {
@@ -292,8 +296,9 @@ impl Cluster {
     pub fn add_client(&self, host: Host, wait_policy: WaitPolicy, mount_point: Option<String>) -> Client {
         let process = self.get_process(host);
         let transport = self.network.create_transport(host, &process);
-        let description =
-            ClientDescription { host_name: format!("{host:?}"), mount_point, ..ClientDescription::default() };
+        let pid = self.client_processes.lock().len() as u32;
+        self.client_processes.lock().push(process.clone());
+        let description = ClientDescription { host_name: format!("{host:?}"), mount_point, pid };
         let options = SessionOptions { wait_policy, description, uid: Some(0), job: None };
         let client = Client::start(
             process.get_runtime(),
@@ -305,6 +310,12 @@ impl Cluster {
             client.enable_cache();
         }
         client
+    }
+
+    pub fn has_client_ended(&self, client: &ClientDescription) -> bool {
+        // The observer of a cancelled write ends during the faults, when it may be unable to close its session.
+        let is_observer = client.pid > 0 && client.host_name == format!("{:?}", Host::Administrator);
+        is_observer || self.client_processes.lock()[client.pid as usize].has_crashed()
     }
 
     /// Returns the output of `future`, or a violation that names `description` if it takes longer than `timeout`.

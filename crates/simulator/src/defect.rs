@@ -29,6 +29,8 @@ pub enum Defect {
     SkipPageRecallWait,
     SkipSubscriptionHandover,
     SkipChangeLog,
+    /// No client closes a session, which also releases the retained files of an expired one.
+    SkipSessionClose,
     #[value(skip)]
     Coding(CodingDefect),
 }

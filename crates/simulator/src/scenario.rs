@@ -7,7 +7,9 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
 use stripefs_client::{Client, Error, FileId, Striping, WaitPolicy};
-use stripefs_protocol::metadata::{ArchiveAction, Attributes, ServerState};
+use stripefs_protocol::metadata::{
+    ArchiveAction, Attributes, ClientStatus, ListClients, ServerState, SessionState,
+};
 
 use crate::administration::Administrator;
 use crate::checks::{
@@ -149,6 +151,7 @@ impl Scenario {
             let concurrency = if is_single_fault { 1 } else { random.draw_number(1..=4) };
             try_join_all((0..concurrency).map(|_| injector.inject_faults(deadline))).await?;
             tracing::warn!("all faults have ended");
+            self.wait_for_retention_releases().await?;
             workload.is_stopping.store(true, Relaxed);
             Ok(())
         };
@@ -180,6 +183,21 @@ impl Scenario {
         let round =
             futures::future::try_join5(faults, administrator.run_commands(), changes, evictions, limits);
         cluster.require_progress("the administrator's commands", 3 * PROGRESS_TIMEOUT, round).await?.map(drop)
+    }
+
+    /// Checks that each running client releases the files that are retained for its expired sessions.
+    async fn wait_for_retention_releases(&self) -> Result<(), Violation> {
+        let administration = self.client.get_administration();
+        let is_unreleased = |client: &ClientStatus| {
+            client.state == SessionState::Retained && !self.cluster.has_client_ended(&client.description)
+        };
+        let releases = async {
+            while administration.call(ListClients { sessions: None }).await?.iter().any(is_unreleased) {
+                self.cluster.executor.sleep(POLL_INTERVAL).await;
+            }
+            Ok(())
+        };
+        self.require_success("running clients to release their retained sessions", releases).await
     }
 
     async fn check_recovery(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
@@ -299,16 +317,18 @@ impl Scenario {
 
     async fn wait_for_convergence(&self) -> Result<(), Violation> {
         let mut reason = "the metadata service does not answer".to_owned();
+        let has_ended = |client: &_| self.cluster.has_client_ended(client);
         let convergence = async {
             while let Err(current_reason) = check_convergence(&self.workload, &self.client).await {
                 reason = current_reason;
                 // The open files of a crashed client would otherwise stay for a day.
-                _ = self.client.get_administration().evict_retained_sessions().await;
+                _ = self.client.get_administration().evict_retained_sessions(has_ended).await;
                 self.cluster.executor.sleep(POLL_INTERVAL).await;
             }
         };
         let result = self.cluster.require_progress("convergence", PROGRESS_TIMEOUT, convergence).await;
         self.cluster.lost_disk_count.store(0, Relaxed);
+        self.cluster.has_omitted_disk.store(false, Relaxed);
         result.map_err(|_| Violation::Divergence(reason))
     }
 

@@ -279,3 +279,12 @@ fn disks_that_are_unreadable_or_omitted_for_a_while_lose_nothing() {
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
+
+#[test]
+fn a_running_client_that_leaks_its_retained_session_is_found() {
+    assert_defect_is_found(
+        Defect::SkipSessionClose,
+        None,
+        |violation| matches!(violation, Violation::NoProgress(reason) if reason.contains("retained sessions")),
+    );
+}

@@ -276,7 +276,7 @@ async fn a_new_session_does_not_revive_the_lease_of_a_deleted_file() {
     writer.remove_path(ROOT, "/file").await.unwrap();
     // The expiry of the mount's session, and then its eviction, permit the deletion.
     sleep_seconds(55).await;
-    writer.get_administration().evict_retained_sessions().await.unwrap();
+    writer.get_administration().evict_retained_sessions(|_| true).await.unwrap();
     sleep_seconds(5).await;
     mount.link.clear_interceptor();
     sleep_seconds(10).await;

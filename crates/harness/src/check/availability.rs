@@ -107,6 +107,10 @@ impl<'a> TimedCall<'a> {
         self.find_fault(FAULT_TIME_TOLERANCE_SECONDS, is_killed).is_some()
     }
 
+    fn is_data_hidden(&self) -> bool {
+        self.find_fault(FAULT_TIME_TOLERANCE_SECONDS, |fault| fault.hides_data).is_some()
+    }
+
     fn is_error_permitted(&self, errno: i32, declarations: &Declarations) -> bool {
         let is_expired = |fault: &Fault| fault.expired_mounts.contains(&self.call.mount_index);
         let is_soft_timeout = matches!(errno, libc::EAGAIN | libc::ENOLCK)
@@ -116,7 +120,10 @@ impl<'a> TimedCall<'a> {
         let is_session_loss = matches!(errno, libc::EIO | libc::ESTALE)
             && declarations.session_files.contains(&self.call.file)
             && self.find_fault(RECOVERY_WINDOW_SECONDS, is_expired).is_some();
-        is_soft_timeout || is_session_loss || self.is_mount_killed()
+        let is_hidden_data =
+            matches!((errno, self.call.interface), (libc::EIO, _) | (libc::EFAULT, Interface::Mapping))
+                && self.is_data_hidden();
+        is_soft_timeout || is_session_loss || is_hidden_data || self.is_mount_killed()
     }
 
     /// Returns whether a soft mount has waited for data although it should have given up.
@@ -148,15 +155,32 @@ pub fn is_mount_killed(call: &Call, history: &History, faults: &[Fault]) -> bool
 /// Returns whether the kernel may have answered `call` from its pages or its size while neither the supervisor nor the
 /// worker ran to update them.
 pub fn is_read_without_mount(call: &Call, history: &History, faults: &[Fault]) -> bool {
-    let Operation::Read { length, runs, .. } = &call.operation else { return false };
+    let Operation::Read { .. } = call.operation else { return false };
     let uses_cache = match call.interface {
         Interface::SystemCall => false,
-        Interface::Aio | Interface::IoUring => runs.iter().map(|run| run.length).sum::<u64>() < *length,
+        Interface::Aio | Interface::IoUring => is_short_read(call),
         Interface::Sendfile | Interface::Mapping => true,
     };
     let timed = TimedCall::new(call, history, faults);
     let is_stopped = |fault: &Fault| fault.stopped_mounts.contains(&call.mount_index);
     uses_cache && (timed.is_mount_killed() || timed.find_fault(CACHE_RECOVERY_SECONDS, is_stopped).is_some())
+}
+
+/// An unreadable page of a mapping looks like the end of the file. If `call` may have ended at one, returns it as a read of
+/// only the bytes that it got.
+pub fn truncate_at_failed_page(call: &Call, history: &History, faults: &[Fault]) -> Option<Call> {
+    let may_have_failed = call.interface == Interface::Mapping
+        && is_short_read(call)
+        && TimedCall::new(call, history, faults).is_data_hidden();
+    let mut truncated = may_have_failed.then(|| call.clone())?;
+    if let Operation::Read { length, runs, .. } = &mut truncated.operation {
+        *length = runs.iter().map(|run| run.length).sum();
+    }
+    Some(truncated)
+}
+
+fn is_short_read(call: &Call) -> bool {
+    matches!(&call.operation, Operation::Read { length, runs, .. } if runs.iter().map(|run| run.length).sum::<u64>() < *length)
 }
 
 fn describe_call(call: &Call) -> String {

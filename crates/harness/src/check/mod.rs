@@ -93,8 +93,16 @@ pub fn check_history(history: &History, faults: &[Fault]) -> Report {
     let mut counters = count_events(history);
     let false_failover_count = failovers::check_failovers(history, faults, &mut violations);
     counters.insert("failovers without a fault".into(), false_failover_count as u64);
+    let truncated_reads: BTreeMap<_, _> = history
+        .list_calls()
+        .enumerate()
+        .filter_map(|(index, call)| {
+            Some((index, availability::truncate_at_failed_page(call, history, faults)?))
+        })
+        .collect();
     let mut calls_by_file: BTreeMap<FileNumber, Vec<BoundedCall>> = BTreeMap::new();
-    for call in history.list_calls() {
+    for (index, call) in history.list_calls().enumerate() {
+        let call = truncated_reads.get(&index).unwrap_or(call);
         if availability::is_read_without_mount(call, history, faults) {
             *counters.entry("unchecked reads from the cache of a stopped mount".into()).or_default() += 1;
             continue;

@@ -219,6 +219,25 @@ fn a_lost_session_excuses_only_errors_on_locked_or_unlinked_files() {
 }
 
 #[test]
+fn hidden_data_excuses_only_eio_during_the_fault() {
+    let faults = [Fault { end: 5.0, is_outage: true, hides_data: true, ..Fault::default() }];
+    let build_failure = |errno, time| Call { errno: Some(errno), ..build_write(time, time + 1, 1, 0, 32) };
+    assert_eq!(list_violations_under(&faults, &[build_failure(libc::EIO, 1)]), []);
+    assert_eq!(list_violations_under(&faults, &[build_failure(libc::ENOSPC, 1)]), [Error]);
+    assert_eq!(list_violations_under(&faults, &[build_failure(libc::EIO, 6 * SECOND)]), [Error]);
+    let late_write =
+        [build_failure(libc::EIO, 1), build_read(3, 4, &[]), build_read(5, 6, &[(32, build_content(1, 0))])];
+    assert_eq!(list_violations_under(&faults, &late_write), [NotLinearizable]);
+    let check_mapped_read = |runs| {
+        let read = use_interface(Interface::Mapping, build_read(5, 6, runs));
+        list_violations_under(&faults, &[build_write(1, 2, 1, 0, 32), build_write(3, 4, 2, 0, 32), read])
+    };
+    let old_runs = [(32, build_content(1, 0))];
+    assert_eq!(check_mapped_read(&old_runs), [Stale]);
+    assert_eq!(check_mapped_read(&[]), []);
+}
+
+#[test]
 fn the_locks_of_a_dead_client_must_be_released() {
     let check_wait = |seconds| {
         let faults = [Fault { start: 10.0, end: 20.0, killed_mounts: vec![1], ..Fault::default() }];

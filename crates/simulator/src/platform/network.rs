@@ -11,6 +11,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_protocol::Frame;
+use stripefs_protocol::metadata::{MetadataRequest, SessionRequest};
 use stripefs_protocol::timing::{POLL_QUIET_DURATION, SILENCE_TIMEOUT};
 use stripefs_rpc::{Lane, Peer, Responder, Role, RpcError, Service, Transport};
 use tokio::sync::mpsc;
@@ -107,14 +108,16 @@ pub(crate) struct Network {
     /// Runs the frames in flight, which outlive their senders.
     process: Arc<Process>,
     max_latency_milliseconds: f64,
+    drops_session_closes: bool,
     state: Mutex<NetworkState>,
 }
 
 impl Network {
-    pub fn new(executor: &Arc<Executor>) -> Arc<Self> {
+    pub fn new(executor: &Arc<Executor>, drops_session_closes: bool) -> Arc<Self> {
         Arc::new(Self {
             executor: executor.clone(),
             process: executor.start_process("network"),
+            drops_session_closes,
             max_latency_milliseconds: *executor.random.choose_item(&[0.2, 2.0, 15.0]),
             state: Mutex::default(),
         })
@@ -337,7 +340,9 @@ impl Transport for Endpoint {
         lane: Lane,
         request: Frame,
     ) -> BoxFuture<'static, Result<Frame, RpcError>> {
-        if self.process.has_crashed() {
+        if self.process.has_crashed()
+            || self.network.drops_session_closes && is_session_close(address, &request)
+        {
             return Box::pin(std::future::pending());
         }
         let timeout = SILENCE_TIMEOUT + if lane == Lane::Poll { POLL_QUIET_DURATION } else { Duration::ZERO };
@@ -400,6 +405,11 @@ impl Transport for Endpoint {
             }
         });
     }
+}
+
+fn is_session_close(address: SocketAddr, request: &Frame) -> bool {
+    matches!(Host::from_address(address), Host::Metadata(_))
+        && matches!(request.clone().decode(), Ok(MetadataRequest::Session(SessionRequest::CloseSession(_))))
 }
 
 /// The production transport cannot see a constant delay, because it does not compare clocks.
