@@ -6,7 +6,12 @@ Expected: each write returns within 5 s.
 """
 
 from network_cluster import IS_CONTROL, NetworkCluster, run_in_namespaces
-from stall_support import report_longest_call, saturate_links, start_migrations, wait_for_stall
+from stall_support import (
+    report_longest_call,
+    saturate_links,
+    start_migrations,
+    wait_for_stall,
+)
 
 
 def run_test():

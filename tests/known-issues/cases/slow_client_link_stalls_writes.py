@@ -8,7 +8,13 @@ Expected: each write returns within 5 s.
 import time
 
 from network_cluster import IS_CONTROL, NetworkCluster, run_in_namespaces
-from stall_support import report_longest_call, saturate_links, set_link_rate, start_migrations, wait_for_stall
+from stall_support import (
+    report_longest_call,
+    saturate_links,
+    set_link_rate,
+    start_migrations,
+    wait_for_stall,
+)
 
 
 def run_test():

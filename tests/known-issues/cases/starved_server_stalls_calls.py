@@ -11,7 +11,12 @@ import os
 import time
 
 from network_cluster import IS_CONTROL, NetworkCluster, Probe, run_in_namespaces
-from stall_support import limit_cpu_time, report_longest_call, saturate_links, wait_for_stall
+from stall_support import (
+    limit_cpu_time,
+    report_longest_call,
+    saturate_links,
+    wait_for_stall,
+)
 
 
 def run_test():
