@@ -1,7 +1,5 @@
-"""Mounts with options and root squash, unprivileged processes, and paused nodes."""
+"""Mounts with options, and unprivileged processes."""
 
-import errno
-import glob
 import multiprocessing
 import os
 import subprocess
@@ -20,20 +18,6 @@ def wait_until(condition, timeout=20):
         if time.monotonic() > deadline:
             raise TimeoutError(f"the condition is false after timeout={timeout} s")
         time.sleep(0.01)
-
-
-def start_squashed_cluster(cluster, *flags, squashes_root=True):
-    """Start a cluster with `metadata.squash_root`."""
-    cluster.start_cluster(*flags)
-    os.chmod(cluster.mounts[0], 0o1777)
-    if squashes_root:
-        cluster.run_command("cluster", "down", cluster.directory).check_returncode()
-        for path in glob.glob(f"{cluster.directory}/**/*.toml", recursive=True):
-            with open(path) as file:
-                text = file.read()
-            with open(path, "w") as file:
-                file.write(text.replace("squash_root = false", "squash_root = true"))
-        cluster.start_cluster()
 
 
 def start_mount(cluster, name, options="rw"):
@@ -56,14 +40,6 @@ def drop_privileges(user_id=USER_ID):
     os.setresuid(user_id, user_id, user_id)
 
 
-def capture_result(function, *arguments):
-    """Return the result of `function`, or the name of its errno."""
-    try:
-        return function(*arguments)
-    except OSError as error:
-        return errno.errorcode[error.errno]
-
-
 def start_process(function, *arguments, user_id=USER_ID):
     """Run `function(connection, *arguments)` as `user_id`, and send its result. Return the other end of `connection` and the process ID."""
     parent_connection, child_connection = PROCESSES.Pipe()
@@ -77,9 +53,3 @@ def start_process(function, *arguments, user_id=USER_ID):
         os._exit(0)
     child_connection.close()
     return parent_connection, process_id
-
-
-def receive_result(connection, timeout=30):
-    if not connection.poll(timeout):
-        raise TimeoutError(f"no result within timeout={timeout} s")
-    return connection.recv()

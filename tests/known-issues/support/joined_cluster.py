@@ -18,7 +18,7 @@ if os.environ.get("CASE_IN_NAMESPACE") != "1":
     os.execvp("unshare", ["unshare", "-n", "-m", sys.executable, "-B", *sys.argv])
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
-KIB, MIB = 1 << 10, 1 << 20
+MIB = 1 << 20
 BINARY_PATH, SCRATCH_DIRECTORY = os.path.abspath(sys.argv[1]), os.path.abspath(sys.argv[2])
 IS_CONTROL = "--control" in sys.argv
 START_TIME = time.monotonic()
@@ -76,15 +76,6 @@ def write_file(path, content, offset=0, timeout=20):
     ]
     result = subprocess.run(command, input=content, capture_output=True, check=False)
     return "ok" if result.returncode == 0 else result.stderr.decode().strip().split(": ")[-1] or "timeout"
-
-
-def compare_file(path, expected, timeout=15):
-    """Read in another process. Return "intact", "different", "timeout" or the error text."""
-    command = ["timeout", "-s", "KILL", str(timeout), "dd", f"if={path}", "bs=1M", "status=none"]
-    result = subprocess.run(command, capture_output=True, check=False)
-    if result.returncode == 0:
-        return "intact" if result.stdout == expected else "different"
-    return result.stderr.decode().strip().split(": ")[-1] or "timeout"
 
 
 class Cluster:

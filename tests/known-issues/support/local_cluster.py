@@ -8,10 +8,9 @@ import signal
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 
-KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
+KIB, MIB = 1 << 10, 1 << 20
 BINARY_PATH, SCRATCH_DIRECTORY = os.path.abspath(sys.argv[1]), os.path.abspath(sys.argv[2])
 START_TIME = time.monotonic()
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
@@ -19,23 +18,6 @@ signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
 
 def log_message(*values):
     print(f"[{time.monotonic() - START_TIME:6.1f}]", *values, flush=True)
-
-
-def call_with_timeout(function, timeout):
-    """Return ("ok", value), ("error", exception) or ("timeout", None), followed by the elapsed seconds."""
-    result = [("timeout", None)]
-
-    def run_function():
-        try:
-            result[0] = ("ok", function())
-        except Exception as error:  # noqa: BLE001
-            result[0] = ("error", error)
-
-    start_time = time.monotonic()
-    thread = threading.Thread(target=run_function, daemon=True)
-    thread.start()
-    thread.join(timeout)
-    return (*result[0], round(time.monotonic() - start_time, 2))
 
 
 def generate_bytes(seed, length):
@@ -70,13 +52,6 @@ class Cluster:
 
     def get_status(self):
         return json.loads(self.run_command("status", "--json", is_quiet=True).stdout)
-
-    def get_targets(self):
-        return [target for server in self.get_status()["servers"] for target in server["targets"]]
-
-    def get_process_ids(self):
-        nodes = json.loads(self.run_command("cluster", "list", "--json", is_quiet=True).stdout)
-        return {node["name"]: node["pid"] for node in nodes}
 
     def stop_cluster(self):
         self.run_command("cluster", "down", self.directory, "--delete-data", timeout=120, is_quiet=True)
