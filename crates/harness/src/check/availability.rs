@@ -166,17 +166,19 @@ pub fn is_read_without_mount(call: &Call, history: &History, faults: &[Fault]) -
     uses_cache && (timed.is_mount_killed() || timed.find_fault(CACHE_RECOVERY_SECONDS, is_stopped).is_some())
 }
 
-/// An unreadable page of a mapping looks like the end of the file. If `call` may have ended at one, returns it as a read of
-/// only the bytes that it got.
-pub fn truncate_at_failed_page(call: &Call, history: &History, faults: &[Fault]) -> Option<Call> {
-    let may_have_failed = call.interface == Interface::Mapping
-        && is_short_read(call)
+/// An unreadable page of a mapping looks like the end of the file, and so does an error in a read's later request. If `call`
+/// may have ended at one, returns it as a read of only the bytes that it got.
+pub fn truncate_at_read_error(call: &Call, history: &History, faults: &[Fault]) -> Option<Call> {
+    let Operation::Read { offset, length, ref runs } = call.operation else { return None };
+    let byte_count = runs.iter().map(|run| run.length).sum();
+    let has_later_request = length > super::content::REQUEST_SIZE && byte_count > 0;
+    let may_have_failed = (call.interface == Interface::Mapping || has_later_request)
+        && byte_count < length
         && TimedCall::new(call, history, faults).is_data_hidden();
-    let mut truncated = may_have_failed.then(|| call.clone())?;
-    if let Operation::Read { length, runs, .. } = &mut truncated.operation {
-        *length = runs.iter().map(|run| run.length).sum();
-    }
-    Some(truncated)
+    may_have_failed.then(|| Call {
+        operation: Operation::Read { offset, length: byte_count, runs: runs.clone() },
+        ..*call
+    })
 }
 
 fn is_short_read(call: &Call) -> bool {

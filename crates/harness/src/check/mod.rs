@@ -97,7 +97,7 @@ pub fn check_history(history: &History, faults: &[Fault]) -> Report {
         .list_calls()
         .enumerate()
         .filter_map(|(index, call)| {
-            Some((index, availability::truncate_at_failed_page(call, history, faults)?))
+            Some((index, availability::truncate_at_read_error(call, history, faults)?))
         })
         .collect();
     let mut calls_by_file: BTreeMap<FileNumber, Vec<BoundedCall>> = BTreeMap::new();
