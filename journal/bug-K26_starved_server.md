@@ -11,7 +11,7 @@
 | All | 2 s | 2.8 s |
 | 20 ms of 0.2 s | 0.5 s; 2 s | 2.3 s; 3.0 s |
 | 50 ms of 0.5 s | 2 s | 3.8 s |
-| 80 ms of 0.8 s | 2 s | 4.3 to 5.3 s in six runs |
+| 80 ms of 0.8 s | 2 s | 4.3 to 5.7 s in seven runs |
 
 **Cause.** Not traced. In the audit, such a server was avoided late or never.
 
