@@ -187,9 +187,11 @@ impl Leader {
                 encode_response::<SetAttributes>(self.set_attributes(request).await?)
             }
             Request::SetExtendedAttribute(request) if namespace::is_acl_attribute(&request.name) => {
-                let response = self.commit_change(Change::SetAcl(request)).await;
+                let file = request.file;
+                let response = self.commit_change::<()>(Change::SetAcl(request)).await;
                 self.controller.notify_permissions_changed();
-                encode_response::<SetExtendedAttribute>(response?)
+                response?;
+                encode_response::<SetExtendedAttribute>(Box::pin(self.announce_privileges(file)).await?)
             }
             Request::SetExtendedAttribute(request) => {
                 let file = request.file;

@@ -1,6 +1,7 @@
 //! POSIX access control lists. The metadata service's tests compare their rules with those of Linux.
 
 use std::fs::{self, File, Permissions};
+use std::io::Write;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 
@@ -124,4 +125,15 @@ fn permission_check_uses_the_new_mode_beside_invalidations() {
             });
         });
     }
+}
+
+#[test]
+fn write_clears_a_set_group_id_bit_that_an_acl_has_made_effective() {
+    let directory = SharedDirectory::create();
+    let (mut file, path) = (open_file(&directory.get_path(0, "program")), directory.get_path(1, "program"));
+    fs::set_permissions(&path, Permissions::from_mode(0o2666)).unwrap();
+    file.write_all(b"old").unwrap();
+    set_group_acl(&path, ACCESS_ACL_ATTRIBUTE, 7);
+    file.write_all(b"new").unwrap();
+    assert_eq!(get_mode(&path), 0o770);
 }
