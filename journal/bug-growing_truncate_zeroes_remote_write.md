@@ -12,7 +12,10 @@ A read that would fill such bytes first waits up to 0.1 s for the inode lock, so
 
 Filling those bytes with zeros was rejected: a mapping would then miss writes that have returned.
 
-**What remains.** By the source, a worker that replaces another during such a truncate does not know the old size. That was not reproduced.
+**What remains.** A reviewer still lost 5% of the records with the truncating process at nice 19 on a busy CPU (`preempted_truncate_zeroes_remote_write`), and 3 of 13,000 at normal priority on a loaded
+machine. Probably an update overtakes the reply after 0.1 s and replaces the known old size. Keeping that size in the reply's record was not tried; it would also hide more real stores of zeros.
+
+By the source, a worker that replaces another during such a truncate does not know the old size. That was not reproduced.
 
 **Test.** `write_backs::extending_truncates_keep_remote_writes_to_a_dirty_last_page`, `write_backs::store_of_zero_after_an_extending_truncate_replaces_a_remote_write`.
 
