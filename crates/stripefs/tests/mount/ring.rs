@@ -333,7 +333,10 @@ fn append_is_not_taken_for_a_vectored_write_at_a_lower_offset() {
         while !appender.is_finished() {
             let is_expected = |result: &i32| [1, -libc::EAGAIN].contains(result);
             let results = run_batch(&mut ring, &requests);
-            assert!(results.iter().all(is_expected), "{results:?} with {entry_count} entries");
+            assert!(
+                results.iter().all(is_expected) && results.contains(&1),
+                "{results:?} with {entry_count} entries"
+            );
         }
         appender.join().unwrap();
         assert_eq!(read_content(&file).iter().filter(|byte| **byte == b'b').count(), 100);
