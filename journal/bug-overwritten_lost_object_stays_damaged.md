@@ -13,3 +13,7 @@ truncate after the last missing version, it counts all earlier versions as store
 **Test.** `an_object_is_complete_once_all_of_its_lost_bytes_are_overwritten`.
 
 **Cost.** One scan of the index up to the first old byte, after each such pass.
+
+**Review.** An object whose last append had crossed a stripe unit stayed damaged (`appended_lost_object_stays_damaged`), because it could not
+tell whether that overflow was copied. The controller now passes the file's size, which proves it once the file is sealed. The test is
+`the_copied_overflow_of_an_append_does_not_keep_an_overwritten_object_damaged`.

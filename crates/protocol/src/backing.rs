@@ -36,6 +36,8 @@ pub struct FrozenLayout {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FrozenObject {
+    /// No replica will get the versions that it lacks.
+    pub is_history_lost: bool,
     pub object: ObjectId,
     /// No later version changes a byte. Only a replica that covers all versions up to this may be read.
     pub sequence: Sequence,

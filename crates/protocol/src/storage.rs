@@ -320,7 +320,7 @@ pub struct StatResponse {
     pub subscriptions: Vec<Subscription>,
     pub attributes: ObjectAttributes,
     pub stored_bytes: u64,
-    /// The part of `stored_bytes` that is not from fills.
+    /// The part of `stored_bytes` that lies past the end of the object's backing.
     pub written_bytes: u64,
 }
 
@@ -379,7 +379,7 @@ pub struct ObjectStatus {
     pub committed: Sequence,
     pub attributes: ObjectAttributes,
     pub stored_bytes: u64,
-    /// The part of `stored_bytes` that is not from fills.
+    /// The part of `stored_bytes` that lies past the end of the object's backing.
     pub written_bytes: u64,
     /// The part of `stored_bytes` that references hold.
     pub coded_bytes: u64,
@@ -422,6 +422,8 @@ pub struct CatchUp {
     pub is_repair: bool,
     /// Bytes that no source has intact are stored as corrupt, so that the destination can serve all others by itself.
     pub stores_damage: bool,
+    /// A lower bound of the file's size. No overflow that ends before it is read again.
+    pub file_size: u64,
     pub priority: CopyPriority,
     /// Bytes per second. Forwarded writes do not count.
     pub bandwidth_limit: Option<u64>,

@@ -125,6 +125,7 @@ fn start_size_query(
         subscribes: false,
         is_repair: true,
         stores_damage: false,
+        file_size: 0,
         priority: CopyPriority::Repair,
         bandwidth_limit: None,
         duration: Duration::ZERO,
@@ -214,6 +215,7 @@ impl Reconciler {
                     sources,
                     subscribes: subscribes && copy.sealed_generation != Some(record.generation),
                     is_repair: !replica.is_destination(),
+                    file_size: record.size,
                     stores_damage: !replica.is_destination()
                         && copy.has_all_sources
                         && !object.damaged_ranges.is_empty(),

@@ -94,13 +94,12 @@ pub(super) fn describe_backing(step: &Step, object: &ObjectRecord) -> Option<Box
 /// A standby may hold the only intact copy of some bytes, so it is listed too.
 fn describe_frozen_object(step: &Step, object: &ObjectRecord) -> Option<FrozenObject> {
     let (cluster, sequence) = (step.cluster, object.freeze?.sequence);
-    let is_lost = crate::routes::is_history_lost(cluster, object);
+    let is_history_lost = crate::routes::is_history_lost(cluster, object);
     let replicas = object.list_copies().chain(object.list_standbys());
-    let mut replicas: Vec<_> =
-        replicas.filter(|replica| !is_lost && !cluster.is_lost(replica.target)).collect();
+    let mut replicas: Vec<_> = replicas.filter(|replica| !cluster.is_lost(replica.target)).collect();
     replicas.sort_by_key(|replica| (!cluster.is_available(replica.target), !replica.is_complete));
     let replicas = replicas.into_iter().map(|replica| cluster.get_location(replica)).collect();
-    Some(FrozenObject { object: object.id, sequence, replicas })
+    Some(FrozenObject { is_history_lost, object: object.id, sequence, replicas })
 }
 
 /// Returns the unavailable targets of the frozen objects and of all shards, each with whether it is lost.

@@ -47,9 +47,10 @@ impl Controller {
         })
     }
 
-    pub fn record_relayed_heartbeat(&self, heartbeat: &Heartbeat) -> Option<MetadataPosition> {
-        self.cluster.write().record_relayed_heartbeat(heartbeat);
-        self.get_position()
+    /// Also returns whether the sender is still registered.
+    pub fn record_relayed_heartbeat(&self, heartbeat: &Heartbeat) -> (Option<MetadataPosition>, bool) {
+        let is_registered = self.cluster.write().record_relayed_heartbeat(heartbeat);
+        (self.get_position(), is_registered)
     }
 
     pub fn record_stop(&self, request: &ReportStop) {

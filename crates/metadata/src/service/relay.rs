@@ -31,9 +31,10 @@ impl Replica {
                     // The leader cannot send to this server either, so it does not count as up.
                     MetadataRequest::Server(ServerRequest::Heartbeat(heartbeat)) => {
                         leader.controller.check_heartbeat_evidence(&heartbeat).await?;
-                        let position = leader.controller.record_relayed_heartbeat(&heartbeat);
+                        let (position, is_registered) =
+                            leader.controller.record_relayed_heartbeat(&heartbeat);
                         let response = HeartbeatResponse {
-                            is_registered: true,
+                            is_registered,
                             position,
                             tier: None,
                             membership: None,

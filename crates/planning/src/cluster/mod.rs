@@ -183,7 +183,9 @@ impl ClusterMap {
                         (self.servers.get(&id), record.state == ServerState::Removed);
                     let superseded_process_tick = match previous {
                         Some(previous) if is_removed || previous.record.address != record.address => {
-                            (!previous.has_stopped).then(|| previous.last_heartbeat_tick.unwrap_or(0))
+                            (!previous.has_stopped).then(|| {
+                                previous.last_heartbeat_tick.max(previous.last_relay_tick).unwrap_or(0)
+                            })
                         }
                         _ => is_removed.then_some(0),
                     };
@@ -265,11 +267,15 @@ impl ClusterMap {
         }
     }
 
-    pub fn record_relayed_heartbeat(&mut self, heartbeat: &Heartbeat) {
+    /// Returns false if the sender was removed or replaced.
+    pub fn record_relayed_heartbeat(&mut self, heartbeat: &Heartbeat) -> bool {
         if let Some(server) = self.servers.get_mut(&heartbeat.server) {
             server.last_relay_tick = Some(self.tick);
             server.relayed_heartbeat_count += u64::from(server.record.registration == heartbeat.registration);
         }
+        self.servers
+            .get(&heartbeat.server)
+            .is_none_or(|server| server.record.registration <= heartbeat.registration)
     }
 
     /// Returns whether more servers reach only a follower than reach this leader. Silence alone proves

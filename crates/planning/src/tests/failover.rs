@@ -250,3 +250,31 @@ fn a_provisional_write_set_is_fenced_until_its_disk_is_lost() {
     assert_eq!(fixture.list_member_targets(), [backup, TargetId(2)]);
     assert_eq!(fixture.get_object().prior_write_sets, [original]);
 }
+
+#[test]
+fn a_relayed_heartbeat_extends_the_lease_only_until_the_removal() {
+    let (mut fixture, primary, survivor) = create_object(2);
+    fixture.fail_over(&[primary]);
+    fixture.set_down_targets(&[survivor]);
+    fixture.advance_ticks(200);
+    let heartbeat = stripefs_protocol::metadata::Heartbeat {
+        server: fixture.cluster.get_server_id(survivor),
+        registration: fixture.cluster.get_registration(survivor),
+        targets: Vec::new(),
+        node_speed: Default::default(),
+        round_trip: Default::default(),
+        leader_delay: Default::default(),
+        evidence: Default::default(),
+        tier_revision: 0,
+    };
+    assert!(fixture.cluster.record_relayed_heartbeat(&heartbeat));
+    fixture.set_server_state(survivor, ServerState::Removed);
+    assert!(!fixture.cluster.record_relayed_heartbeat(&heartbeat));
+    for is_expected in [true, true, false] {
+        assert_eq!(
+            crate::trust::awaits_read_only_lease(&fixture.cluster, &fixture.get_object()),
+            is_expected
+        );
+        fixture.advance_ticks(90);
+    }
+}

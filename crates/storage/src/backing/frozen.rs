@@ -189,7 +189,9 @@ pub(crate) async fn serve_replica_map(
 ) -> Result<MapResponse, StorageError> {
     let MapReplica { source, sequence, stripe, mut range } = call;
     let response = read_replica(&target, move |store| {
-        if !store.get_replica_info(source.replica)?.covered.contains_prefix(sequence) {
+        let mut info = store.get_replica_info(source.replica)?;
+        info.covered.insert_set(&info.damaged_versions);
+        if !info.covered.contains_prefix(sequence) {
             return Ok(None);
         }
         let mut data_ranges = Vec::new();

@@ -59,13 +59,22 @@ impl FrozenReplicas<'_> {
         Ok(())
     }
 
+    fn describe_missing_versions(&self, range: &Range<u64>) -> StorageError {
+        if self.object.is_history_lost {
+            StorageError::DataLost(range.clone())
+        } else {
+            StorageError::NotReady
+        }
+    }
+
     pub async fn read_page(&self, range: Range<u64>, priority: CopyPriority) -> Result<Page, StorageError> {
         self.check_replicas(&range)?;
         let read_replica = async |source| {
-            let response =
+            let mut response =
                 self.fetch_extents(source, range.clone(), CommittedPrefix::default(), priority).await?;
+            response.covered.insert_set(&response.damaged_versions);
             if !response.covered.contains_prefix(self.object.sequence) {
-                return Err(StorageError::NotReady);
+                return Err(self.describe_missing_versions(&range));
             } else if let Some((_, range)) = response.corrupt {
                 return Err(StorageError::DataLost(range));
             }
@@ -84,12 +93,14 @@ impl FrozenReplicas<'_> {
         let map_replica = async |source: ReplicaLocation| {
             let call = MapReplica { source, sequence: self.object.sequence, stripe, range: range.clone() };
             let reply = self.target.node.transport.call(source.address, Lane::Control, call);
-            self.target
-                .node
-                .shard_client
-                .track_read(source.target, 0, reply)
-                .await
-                .map_err(|_| StorageError::NotReady)
+            self.target.node.shard_client.track_read(source.target, 0, reply).await.map_err(|error| {
+                match error {
+                    stripefs_rpc::CallError::Service(StorageError::NotReady) => {
+                        self.describe_missing_versions(&range)
+                    }
+                    _ => StorageError::NotReady,
+                }
+            })
         };
         let map_merged = async {
             let Page { pieces, end } = self.merge_replicas(range.clone(), CopyPriority::Blocking).await?;

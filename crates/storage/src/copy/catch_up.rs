@@ -205,7 +205,7 @@ pub(crate) async fn run_catch_up(target: Arc<Target>, call: CatchUp) -> Result<C
     }
     // A later pass would find the same sources empty again.
     if has_finished_pass && pass_bytes == 0 && call.is_repair && !call.sources.is_empty() {
-        cover_obsolete_versions(&target, replica).await?;
+        cover_obsolete_versions(&target, replica, call.file_size).await?;
     }
     let info = target.read_store(move |store| store.get_replica_info(replica)).await;
     Ok(CatchUpStatus {

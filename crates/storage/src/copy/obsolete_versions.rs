@@ -16,10 +16,11 @@ const RUNS_PER_PAGE: usize = 1024;
 pub(super) async fn cover_obsolete_versions(
     target: &Arc<Target>,
     replica: ReplicaId,
+    file_size: u64,
 ) -> Result<(), StorageError> {
     let stripe =
         target.query_replica(replica, None, |driver| driver.replica.get_state().identity.stripe).await?;
-    let search = target.read_store(move |store| find_obsolete_versions(store, replica, stripe));
+    let search = target.read_store(move |store| find_obsolete_versions(store, replica, file_size, stripe));
     let Some((sequence, size)) = search.await.map_err(|error| target.convert_error(error))? else {
         return Ok(());
     };
@@ -32,13 +33,14 @@ pub(super) async fn cover_obsolete_versions(
 fn find_obsolete_versions(
     store: &dyn Store,
     replica: ReplicaId,
+    file_size: u64,
     stripe: Stripe,
 ) -> Result<Option<(Sequence, u64)>, StoreError> {
     let info = store.get_replica_info(replica)?;
     let missing = VersionSet::from_prefix(info.committed.last).compute_difference(&info.covered);
     let size = info.attributes.size;
     // An overflow lies outside the stripe, and may not be copied yet.
-    let Some(span) = missing.get_span().filter(|_| info.attributes.append_end <= size) else {
+    let Some(span) = missing.get_span().filter(|_| info.attributes.append_end <= size.max(file_size)) else {
         return Ok(None);
     };
     let has_owned_bytes = |range| stripe.find_owned_range(range).is_some();

@@ -183,3 +183,44 @@ async fn the_loss_of_a_replacement_ends_the_wait_for_the_standby() {
     destroy_servers(&cluster, &client, &objects[0].replicas[1..2]).await;
     assert_eq!(client.get_administration().get_status().await.unwrap().data.degraded_object_count, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_copied_overflow_of_an_append_does_not_keep_an_overwritten_object_damaged() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let placement = super::power_loss::select_servers([0, 1]);
+    let striping = Some(Striping { placement, ..Striping::new(UNIT, StripeCount::AtMost(2)) });
+    let options = OpenOptions { striping, ..OpenOptions::for_creating(0o644) };
+    let file = client.open_path(ROOT, "/file", &options).await.unwrap();
+    file.write_at(0, create_data(1, UNIT - 1)).await.unwrap();
+    file.append_data(create_data(1, 2)).await.unwrap();
+    let replicas = get_replicas(&client, &file).await;
+    cluster.stop_server(replicas[0].location.address);
+    file.write_at(UNIT - 1, create_data(2, 2)).await.unwrap();
+    destroy_servers(&cluster, &client, &replicas).await;
+    assert_lost(&file, 0).await;
+
+    file.write_at(0, create_data(3, UNIT + 1)).await.unwrap();
+    file.close().await.unwrap();
+    sleep_seconds(120).await;
+    let status = client.get_administration().get_status().await.unwrap().data;
+    assert_eq!((status.damaged_file_count, status.degraded_object_count), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuilt_frozen_copy_supplies_all_but_the_corrupt_bytes_of_its_source() {
+    let mut cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = super::power_loss::create_file(&client, "/file", [0, 1], 640 * UNIT).await;
+    let [corrupt, lost] = get_replicas(&client, &file).await;
+    let (change, placement) = (StripingChange::default(), super::power_loss::select_servers([2, 3]));
+    client.get_administration().start_conversion(file.get_id(), change, placement, Some(1)).await.unwrap();
+    sleep_seconds(2).await;
+    cluster.disks[corrupt.server.0 as usize].corrupt_range(corrupt.location.replica, 639 * UNIT..640 * UNIT);
+    for (report, index) in [(lost, 100), (corrupt, 400)] {
+        cluster.restart_server(report.server.0 as usize, MemoryStore::new(index.into())).await;
+        sleep_seconds(20).await;
+        assert_lost(&file, 639 * UNIT).await;
+        assert_eq!(file.read_at(index * UNIT, 1).await, Ok(create_data(1, 1)));
+    }
+}
