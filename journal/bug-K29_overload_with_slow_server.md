@@ -11,4 +11,5 @@
 | 100 Mbit/s | 48 | Yes | 3.2 s; 3.1 s, and 3.0 s without the fault |
 | 50 Mbit/s | 56 | No | 3.3 s twice |
 
-Seeds 0 to 49 of `--overload` passed, which are too few to show that the rate has changed.
+The simulator still shows it: one of the first 355 seeds of `--overload` had a write of 5.07 s. Any change of the code changes what a seed does, so a test
+would have to search hundreds of seeds, at several CPU seconds each.
