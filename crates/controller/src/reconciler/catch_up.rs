@@ -68,7 +68,12 @@ fn awaits_standby(step: &Step, object: &ObjectRecord) -> bool {
         elapsed.unwrap_or_else(|error| error.duration()) < controller.options.repair_grace_period
     });
     let may_return = |standby: &Replica| {
-        !standby.is_abandoned() && !standby.is_replacement && !cluster.needs_repair(standby.target)
+        let domain = cluster.get_domain(standby.target);
+        let mut staying = object.list_copies().filter(|copy| !copy.is_replacement);
+        !standby.is_abandoned()
+            && !standby.is_replacement
+            && !cluster.needs_repair(standby.target)
+            && staying.all(|copy| cluster.get_domain(copy.target) != domain)
     };
     // No standby is retired before the write set is complete, so waiting would hold up a drain.
     let must_be_freed = |standby: &Replica| standby.is_leaving() || cluster.is_draining(standby.target);

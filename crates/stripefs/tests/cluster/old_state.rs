@@ -286,8 +286,7 @@ fn change_failure_domain(is_sealed: bool) {
     wait_until("the missing redundancy is reported", || {
         let status = String::from_utf8(cluster.build_command("status").output().unwrap().stdout).unwrap();
         // A seal during the outage drops the absent copy, so that no two share a domain.
-        let has_one_copy = status.contains("DATA_DEGRADED") && !status.contains("storage-1");
-        status.contains("FAILURE_DOMAIN_SHARED") || (has_one_copy && !is_sealed)
+        status.contains("FAILURE_DOMAIN_SHARED") || (!is_sealed && status.contains("DATA_DEGRADED"))
     });
     cluster.restart_nodes(&[spare]);
     cluster.run_command("wait");
