@@ -6,21 +6,12 @@ Expected: each call returns within 5 s.
 """
 
 import itertools
-import json
 import os
 
 from network_cluster import IS_CONTROL, NetworkCluster, Probe, run_in_namespaces
 from stall_support import limit_cpu_time, report_longest_call, wait_for_stall
 
 FAULT_COUNT, FAULT_SECONDS = 3, 12
-
-
-def find_leader(cluster):
-    while True:
-        status = json.loads(cluster.run_command("status", "--json").stdout or "{}")
-        addresses = [replica["address"] for replica in status.get("metadata_replicas", []) if replica["role"] == "leader"]
-        if len(addresses) == 1:
-            return next(node for node in cluster.replicas if addresses[0].startswith(f"{cluster.get_address(node)}:"))
 
 
 def run_test():
@@ -32,7 +23,7 @@ def run_test():
     for _ in range(FAULT_COUNT):
         if wait_for_stall(probes, 2):
             break
-        with limit_cpu_time(cluster.processes[find_leader(cluster)], FAULT_SECONDS + 1 if IS_CONTROL else 0.7, 0.01):
+        with limit_cpu_time(cluster.processes[cluster.find_leader()], FAULT_SECONDS + 1 if IS_CONTROL else 0.7, 0.01):
             wait_for_stall(probes, FAULT_SECONDS)
     return report_longest_call(probes)
 

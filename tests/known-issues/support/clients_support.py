@@ -1,5 +1,8 @@
 """Mounts with options, and unprivileged processes."""
 
+import contextlib
+import ctypes
+import mmap
 import multiprocessing
 import os
 import subprocess
@@ -9,6 +12,7 @@ import traceback
 from mount_support import BINARY_PATH
 
 USER_ID = 1000
+FILTERED_GROUP_ID = 4000
 PROCESSES = multiprocessing.get_context("fork")
 
 
@@ -32,6 +36,32 @@ def start_mount(cluster, name, options="rw"):
         )
     wait_until(lambda: os.path.ismount(mount_point))
     return mount_point, process.pid
+
+
+def start_filtered_mount(cluster):
+    """Start a mount whose sockets have FILTERED_GROUP_ID, and return its mount point."""
+    os.setgid(FILTERED_GROUP_ID)
+    mount_point = start_mount(cluster, "filtered")[0]
+    os.setgid(0)
+    return mount_point
+
+
+@contextlib.contextmanager
+def drop_mount_packets():
+    """Drop the packets that the mount of `start_filtered_mount` sends."""
+    chain = f"chain output {{ type filter hook output priority 0; meta skgid {FILTERED_GROUP_ID} drop; }}"
+    subprocess.run(["nft", f"table inet outage {{ {chain}; }}"], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", "delete table inet outage"], check=True)
+
+
+def map_file(descriptor, length):
+    """Return the address of a shared mapping. Unlike with `mmap.mmap`, `length` may exceed the file's size."""
+    function = ctypes.CDLL(None).mmap
+    function.restype = ctypes.c_void_p
+    return function(None, ctypes.c_size_t(length), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
 
 
 def drop_privileges(user_id=USER_ID):

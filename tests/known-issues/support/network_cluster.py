@@ -5,6 +5,7 @@ Nodes are m0.. (metadata), s0.. (storage; the name gives the server ID) and c0..
 
 import contextlib
 import ctypes
+import glob
 import json
 import os
 import shutil
@@ -143,6 +144,20 @@ class NetworkCluster:
 
     def get_status(self):
         return json.loads(self.run_checked("status", "--json"))
+
+    def find_leader(self):
+        while True:
+            status = json.loads(self.run_command("status", "--json").stdout or "{}")
+            addresses = [replica["address"] for replica in status.get("metadata_replicas", []) if replica["role"] == "leader"]
+            if len(addresses) == 1:
+                return next(node for node in self.replicas if addresses[0].startswith(f"{self.get_address(node)}:"))
+
+    def corrupt_block(self, node, content):
+        """Overwrites the start of content in the segments of the server node."""
+        for path in glob.glob(f"{self.directory}/{node}/data/segment-*"):
+            with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+                if (offset := file.read().find(content)) >= 0:
+                    os.pwrite(file.fileno(), b"corrupt", offset)
 
     def get_layout(self, path):
         return json.loads(self.run_checked("getstripe", "--json", f"stripefs:/{path}"))
