@@ -27,7 +27,11 @@ impl Node {
     pub(super) async fn check_link(&self, address: SocketAddr) -> bool {
         let request = Request::Echo(Bytes::from_static(&ECHO_PAYLOAD));
         self.call_replica::<Bytes>(address, Lane::Control, request).await.is_ok()
-            && tokio::time::timeout(CONNECT_TIMEOUT, self.transport.probe_port(address)).await == Ok(true)
+            && self.check_port(address).await
+    }
+
+    async fn check_port(&self, address: SocketAddr) -> bool {
+        tokio::time::timeout(CONNECT_TIMEOUT, self.transport.probe_port(address)).await == Ok(true)
     }
 }
 
@@ -54,16 +58,20 @@ impl Replica {
                             )
                             .await
                     });
-                    replies.push(node.call_replica::<bool>(
-                        follower_address,
-                        Lane::Control,
-                        Request::CallBack { address },
-                    ));
+                    replies.push(async move {
+                        let reply = node.call_replica::<bool>(
+                            follower_address,
+                            Lane::Control,
+                            Request::CallBack { address },
+                        );
+                        // A follower that accepts no connection either would be no better leader.
+                        matches!(reply.await, Ok(false)) && node.check_port(follower_address).await
+                    });
                 }
             }
             let mut failure_count = 0;
-            while let Some(reply) = replies.next().await {
-                failure_count += usize::from(matches!(reply, Ok(false)));
+            while let Some(has_failed) = replies.next().await {
+                failure_count += usize::from(has_failed);
                 if failure_count > voters.len() / 2 {
                     return;
                 }

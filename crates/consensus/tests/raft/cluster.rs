@@ -57,8 +57,8 @@ pub struct Network {
     pub blocked_data: BTreeSet<(usize, usize)>,
     /// The replica whose link carries no request above 1,400 bytes.
     pub small_mtu_index: Option<usize>,
-    /// The replica that accepts no new connection.
-    pub closed_port_index: Option<usize>,
+    /// The replicas that accept no new connection.
+    pub closed_port_indexes: Vec<usize>,
     /// The callee of each call on the background lane, which carries snapshot chunks.
     pub snapshot_calls: Vec<usize>,
     /// Snapshot chunks fail once this many were sent.
@@ -110,7 +110,7 @@ impl Transport for Endpoint {
     fn send_frame(&self, _: SocketAddr, _: Lane, _: Frame) {}
 
     fn probe_port(&self, address: SocketAddr) -> BoxFuture<'static, bool> {
-        std::future::ready(self.network.lock().closed_port_index != Some(address.port().into())).boxed()
+        std::future::ready(!self.network.lock().closed_port_indexes.contains(&address.port().into())).boxed()
     }
 }
 

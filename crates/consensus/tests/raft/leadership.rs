@@ -230,7 +230,7 @@ async fn a_leader_that_no_follower_can_call_is_replaced() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leader_that_accepts_no_connection_is_replaced() {
     assert_leader_is_replaced(async |cluster, leader, _| {
-        cluster.network.lock().closed_port_index = Some(leader)
+        cluster.network.lock().closed_port_indexes = vec![leader]
     })
     .await;
 }
@@ -270,4 +270,14 @@ async fn a_follower_that_flushes_no_entry_is_listed_as_down() {
     wait_until("the follower is down", || find_status(false)).await;
     cluster.heal_network();
     wait_until("the follower is up again", || find_status(true)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_stays_if_no_follower_accepts_connections_either() {
+    let cluster = Cluster::start(3).await;
+    let leader = &cluster.stores[&cluster.wait_for_leader().await];
+    let term = leader.get_leader_term().unwrap();
+    cluster.network.lock().closed_port_indexes = vec![0, 1, 2];
+    tokio::time::sleep(std::time::Duration::from_millis(1200)).await;
+    assert_eq!(leader.get_leader_term().ok(), Some(term));
 }
