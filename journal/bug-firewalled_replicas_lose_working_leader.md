@@ -1,4 +1,4 @@
-# A working leader resigns although no other replica can be elected (open)
+# A working leader resigns although no other replica can be elected
 
 **Found by.** An independent tester (a model).
 
@@ -9,6 +9,8 @@ leader, and `mkdir` on a connected mount waited for the rest of the fault.
 followers' `probe_port` fails, without a check that any successor accepts connections. By the source, `EMFILE` on the followers or a limit
 on the connection rate also fails that probe.
 
-**Fix.** Not fixed. An untried idea is to count a follower's failure only if the leader's own probe of that follower succeeds.
+**Fix.** A follower's failure counts only if the leader's own probe of that follower succeeds.
 
-**Test.** The expected-failure test `firewalled_replicas_lose_working_leader`.
+**Test.** `a_leader_stays_if_no_follower_accepts_connections_either`, which failed without the fix.
+
+**Cost.** None.

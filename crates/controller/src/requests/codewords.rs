@@ -67,8 +67,11 @@ impl Controller {
             // Under outdated routes, or on a deposed primary, fragments seem to be missing.
             if !result.as_ref().is_ok_and(|check| check.defects.is_empty()) {
                 self.confirm_leadership().await?;
+                // The repair of what this check has found raises the generation too, but changes no route.
                 let get_version = |record: &FileRecord| {
-                    Some((record.generation, find_live_object(record, id)?.get_epoch()))
+                    let locations =
+                        Vec::from_iter(record.list_shards().flat_map(|(_, shard)| shard.list_locations()));
+                    Some((record.barrier_generation, locations, find_live_object(record, id)?.get_epoch()))
                 };
                 if load_record()?.as_ref().and_then(get_version) != get_version(&record) {
                     continue;
