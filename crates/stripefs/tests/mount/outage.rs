@@ -56,22 +56,27 @@ fn default_mount_waits_through_signals_but_a_process_can_be_killed() {
 fn failed_write_on_a_soft_mount_fails_fsync_and_close_and_truncates_nothing() {
     let cluster = start_cluster(1);
     let soft_mount = ExtraMount::start(&cluster, "soft");
-    let local = open_file(&soft_mount.get_path().join("file"));
-    let remote = open_file(&cluster.get_path(0, "file"));
-    remote.write_all_at(b"remote data", 0).unwrap();
+    crate::support::run_in_parallel(1, |_| {
+        // Beside the ring of a concurrent test, the write would fail with `ETIMEDOUT`.
+        // SAFETY: this thread is new, and has no descriptors yet.
+        unsafe { crate::fixture::isolate_descriptors() };
+        let local = open_file(&soft_mount.get_path().join("file"));
+        let remote = open_file(&cluster.get_path(0, "file"));
+        remote.write_all_at(b"remote data", 0).unwrap();
 
-    let pause = pause_storage_servers(&cluster);
-    // The write ends past the kernel's stale size of 0.
-    assert_eq!(get_errno(write_asynchronously(&local, 100, Some(b"lost"))), libc::EAGAIN);
-    drop(pause);
+        let pause = pause_storage_servers(&cluster);
+        // The write ends past the kernel's stale size of 0.
+        assert_eq!(get_errno(write_asynchronously(&local, 100, Some(b"lost"))), libc::EAGAIN);
+        drop(pause);
 
-    assert_eq!(read_content(&remote), b"remote data");
-    assert_eq!(get_errno(local.sync_all()), libc::EIO);
-    let descriptor = std::os::fd::IntoRawFd::into_raw_fd(local);
-    // SAFETY: the test owns the descriptor, and closes it once.
-    assert_eq!(unsafe { libc::close(descriptor) }, -1);
-    assert_eq!(io::Error::last_os_error().raw_os_error(), Some(libc::EIO));
-    remote.sync_all().unwrap();
+        assert_eq!(read_content(&remote), b"remote data");
+        assert_eq!(get_errno(local.sync_all()), libc::EIO);
+        let descriptor = std::os::fd::IntoRawFd::into_raw_fd(local);
+        // SAFETY: the test owns the descriptor, and closes it once.
+        assert_eq!(unsafe { libc::close(descriptor) }, -1);
+        assert_eq!(io::Error::last_os_error().raw_os_error(), Some(libc::EIO));
+        remote.sync_all().unwrap();
+    });
 }
 
 #[test]

@@ -295,11 +295,13 @@ async fn fsck_checks_every_target_while_a_restripe_creates_objects() {
 async fn a_verification_reports_damage_whose_repair_starts_before_it_has_ended() {
     let test = CodedFile::start(6, 1).await;
     test.write_units(1, 6).await;
+    // A shard reports no damage soon after a sync.
+    sleep_seconds(120).await;
     let fragment = test.find_fragment(2, 1).await;
     test.inject_damage(&fragment, Damage::Corrupt);
     for link in &test.cluster.server_links {
         link.set_interceptor(|request| match request {
-            Request::Storage(StorageRequest::RestoreFragment(_)) => Fault::DelayReply(Duration::from_secs(1)),
+            Request::Storage(StorageRequest::RestoreFragment(_)) => Fault::Delay(Duration::from_secs(5)),
             _ => Fault::None,
         });
     }
