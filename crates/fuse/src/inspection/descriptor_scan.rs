@@ -8,7 +8,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Thread, get_identity, ring, run_blocking};
+use super::{Thread, get_identity, inspect_address_space, ring};
 
 /// What a process has set up for asynchronous requests.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -46,17 +46,23 @@ async fn inspect_scan<T: Send + 'static>(
     inspect: impl FnOnce(&mut Scan) -> Option<T> + Send + 'static,
 ) -> Option<T> {
     let call_time = Instant::now();
-    let mut scan = acquire_scan(thread).lock_owned().await;
-    run_blocking(move || {
-        scan.take_if(|scan| scan.start_time <= call_time);
-        inspect(scan.get_or_insert_with(|| Scan {
+    let mut shared_scan = acquire_scan(thread).lock_owned().await;
+    // An abandoned inspection must not keep the lock from the next request of the same call.
+    let scan = shared_scan.take().filter(|scan| scan.start_time > call_time);
+    let (result, scan) = inspect_address_space(thread, move || {
+        let mut scan = scan.unwrap_or_else(|| Scan {
             start_time: Instant::now(),
-            rings:
-                thread.list_descriptors().filter(|descriptor| ring::is_ring(thread, *descriptor)).collect(),
+            rings: thread
+                .list_descriptors()
+                .filter(|descriptor| ring::is_ring(thread, *descriptor))
+                .collect(),
             interfaces: None,
-        }))
+        });
+        Some((inspect(&mut scan), scan))
     })
-    .await
+    .await?;
+    *shared_scan = Some(scan);
+    result
 }
 
 /// Runs `inspect`, which may block, with the thread's ring descriptors.

@@ -6,6 +6,7 @@
 mod buffers;
 mod descriptor_scan;
 mod mappings;
+mod memory_lock;
 mod ring;
 mod status;
 mod system_call;
@@ -23,6 +24,7 @@ use stripefs_client::FileId;
 pub(crate) use self::buffers::REQUEST_PAGE_COUNT;
 pub(crate) use self::descriptor_scan::AsynchronousInterfaces;
 use self::descriptor_scan::{find_interfaces, inspect_rings};
+use self::memory_lock::inspect_address_space;
 pub(crate) use self::ring::{EntryId, RingEntry, RingScan, are_rings_enabled};
 use self::status::ThreadStatus;
 use self::system_call::SystemCall;
@@ -202,7 +204,6 @@ impl Thread {
     }
 
     async fn read_write_call(self, transfer: Transfer) -> Option<WriteCall> {
-        // Reading another process's memory waits for its `mmap`, which can wait for a request.
         let to_call = |flags| WriteCall { flags: flags & APPEND_FLAGS, has_parallel_requests: false };
         let system_call = SystemCall::read(self, SLEEP_TIMEOUT).await?;
         // An asynchronous append waits uninterruptibly, and a plain write does so only after a signal.
@@ -217,7 +218,7 @@ impl Thread {
             // Another thread may have closed the descriptor.
             SystemCall::Write { flags: 1.., .. } => return None,
             SystemCall::Submit(batch) => {
-                match run_blocking(move || batch.list_write_calls(self, transfer)).await? {
+                match inspect_address_space(self, move || batch.list_write_calls(self, transfer)).await? {
                     calls if calls.is_empty() => None,
                     calls => return merge_calls(calls),
                 }
@@ -265,8 +266,8 @@ impl Thread {
         Some(Origin::Unidentified { rings, is_ring_call })
     }
 
-    pub(crate) async fn find_interfaces(self) -> AsynchronousInterfaces {
-        find_interfaces(self).await.unwrap_or_default()
+    pub(crate) async fn find_interfaces(self) -> Option<AsynchronousInterfaces> {
+        find_interfaces(self).await
     }
 
     /// Returns whether the thread's call uses the file position, if that call can have sent the request. Unlike

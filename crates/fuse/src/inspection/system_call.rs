@@ -32,6 +32,7 @@ struct Abi {
     splices: &'static [libc::c_long],
     truncates: &'static [libc::c_long],
     io_submit: libc::c_long,
+    mmap: libc::c_long,
     pointer_size: usize,
 }
 
@@ -44,6 +45,7 @@ const ABIS: &[Abi] = &[
         splices: &[libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range],
         truncates: &[libc::SYS_ftruncate],
         io_submit: libc::SYS_io_submit,
+        mmap: libc::SYS_mmap,
         pointer_size: size_of::<usize>(),
     },
     #[cfg(target_arch = "x86_64")]
@@ -54,6 +56,7 @@ const ABIS: &[Abi] = &[
         splices: &[187, 239, 313, 377],
         truncates: &[93, 194],
         io_submit: 248,
+        mmap: 192,
         pointer_size: 4,
     },
     #[cfg(target_arch = "aarch64")]
@@ -64,6 +67,7 @@ const ABIS: &[Abi] = &[
         splices: &[187, 239, 340, 391],
         truncates: &[93, 194],
         io_submit: 246,
+        mmap: 192,
         pointer_size: 4,
     },
 ];
@@ -86,6 +90,8 @@ pub(super) enum SystemCall {
     Splice,
     Truncate,
     Submit(Batch),
+    /// `mmap` of a file with `MAP_SHARED`.
+    SharedMap,
     /// `io_uring_enter`, or a kernel thread of `io_uring`.
     Ring,
     /// No call, or one that transfers no data.
@@ -161,6 +167,12 @@ impl Abi {
             _ if number == self.io_submit => {
                 let [_, length, address, ..] = arguments;
                 SystemCall::Submit(Batch { length, address, pointer_size: self.pointer_size })
+            }
+            _ if number == self.mmap => {
+                match arguments[3] as i32 & (libc::MAP_SHARED | libc::MAP_ANONYMOUS) {
+                    libc::MAP_SHARED => SystemCall::SharedMap,
+                    _ => SystemCall::Other,
+                }
             }
             _ => return None,
         })

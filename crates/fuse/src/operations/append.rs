@@ -36,7 +36,7 @@ pub(super) async fn find_placement(
         let thread = caller.get_thread();
         // The thread of an asynchronous write with `RWF_NOAPPEND` is in a later call by now, which may be an append.
         if write.position == WritePosition::Inside
-            && (thread.find_interfaces().await != AsynchronousInterfaces::default() || thread.has_exited())
+            && (thread.find_interfaces().await.unwrap_or_default() != AsynchronousInterfaces::default() || thread.has_exited())
         {
             return Ok(Placement::AtOffset);
         }

@@ -11,7 +11,9 @@ use stripefs_client::FileId;
 
 use super::{FileSystem, Result};
 use crate::handles::OpenFile;
-use crate::inspection::{Direction, Origin, RingEntry, Thread, Transfer, are_rings_enabled};
+use crate::inspection::{
+    AsynchronousInterfaces, Direction, Origin, RingEntry, Thread, Transfer, are_rings_enabled,
+};
 use crate::request::Caller;
 use crate::ring_entries::AmbiguousEntries;
 use crate::ring_position::Advance;
@@ -178,7 +180,11 @@ impl OpenFile {
                     };
                 }
                 Ok(None) if !is_ring_call => {
-                    let interfaces = thread.find_interfaces().await;
+                    let interfaces = thread.find_interfaces().await.unwrap_or(AsynchronousInterfaces {
+                        has_ring: true,
+                        has_ring_without_descriptor: true,
+                        has_aio_context: false,
+                    });
                     if interfaces.has_aio_context {
                         self.transfers.0.lock().has_asynchronous_requests = true;
                         unreadable_source = OffsetSource::AioOrUnreadableEntry;

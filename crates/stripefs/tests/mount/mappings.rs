@@ -375,3 +375,29 @@ fn new_worker_does_not_load_the_page_copies_into_its_heap() {
         assert!(size < initial_size + LENGTH / 2, "the heap has grown from {initial_size} to {size} bytes");
     });
 }
+
+/// The `mmap` holds the lock of the address space until the write has returned, and the new worker inspects its caller.
+#[test]
+fn write_completes_while_an_mmap_of_its_process_waits_for_it() {
+    run_with_cluster("defaults", |cluster| {
+        let [file, remote] = create_file(cluster, MIB);
+        let source = tempfile::tempfile().unwrap();
+        source.write_all_at(&[2; 100], 0).unwrap();
+        let pause = pause_storage_servers(cluster);
+        let child = ChildProcess::start_blocked(libc::SYS_mmap, || {
+            let destination = file.try_clone().unwrap();
+            let copy_bytes = move || rustix::fs::sendfile(&destination, &source, None, 100);
+            let mapping = Mapping::new(&tempfile::tempfile().unwrap(), PAGE_SIZE);
+            let writer = spawn_blocked_thread(libc::SYS_sendfile, copy_bytes);
+            // Since Linux 6.17, a reader of the list of mappings waits only for those that are being changed.
+            mapping.replace_file(&file);
+            assert_eq!(writer.handle.join().unwrap(), Ok(100));
+            mapping.store_byte(100, 3);
+            mapping.sync_pages();
+        });
+        inject_fault(cluster, KILL);
+        drop(pause);
+        wait_until("the child has mapped the file", || read_content(&remote)[99..102] == [2, 3, 1]);
+        child.kill_and_wait();
+    });
+}

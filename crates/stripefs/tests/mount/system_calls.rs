@@ -212,6 +212,15 @@ impl Mapping {
         unsafe { rustix::mm::madvise(self.address.cast(), self.length, rustix::mm::Advice::Random) }.unwrap();
     }
 
+    /// Maps `file` at the same addresses.
+    pub fn replace_file(&self, file: &File) {
+        let (protection, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_SHARED | libc::MAP_FIXED);
+        // SAFETY: this value owns the addresses, and no reference points to them.
+        let address =
+            unsafe { libc::mmap(self.address as _, self.length, protection, flags, file.as_raw_fd(), 0) };
+        assert_ne!(address, libc::MAP_FAILED);
+    }
+
     pub fn load_byte(&self, offset: usize) -> u8 {
         assert!(offset < self.length);
         // SAFETY: `offset` is within the mapping.

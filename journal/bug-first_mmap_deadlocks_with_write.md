@@ -1,0 +1,25 @@
+# A first `mmap` deadlocks with a write of the same process (one of two causes is open)
+
+**Found by.** `copy_file_range_keeps_the_first_store_to_other_bytes_of_its_pages`, which hung the whole mount suite in one of three runs.
+
+**How it showed.** One thread waited for the reply to a write. Another waited in `fuse_file_cached_io_open`, and held the lock of the
+address space. `ps` blocked on that process.
+
+**Causes.** The first shared `mmap` of an open file waits, with that lock, until the file's parallel writes have returned
+(`fs/fuse/iomode.c`). Two things can make such a write need the lock.
+
+1. The worker read `/proc/PID/maps` or `mem` of the caller before its reply. On Linux 7.3 a read of `maps` blocked beside an `mmap` with
+   `MAP_FIXED`, and not beside a plain one. In the suite, other tests' threads probably made it wait.
+2. The kernel pins the buffer of each request while it counts the write as running. A page that is not resident needs the lock
+   (`gup_fast_fallback`). No request is with the mount then.
+
+**Fix of 1.** `inspect_address_space` gives up an inspection that is still running after 100 ms if a thread of that process sleeps in a
+shared `mmap`. The answer is then unknown, and the thread's system call identifies the write. A plain timeout would fail calls on a loaded
+machine. The cost is a delay of 100 ms for such a write. `list_mapped_buffers` still waits: no `mmap` waits for a direct read, and giving
+up would lose the data. Each test now has a process of its own, too.
+
+**2 is not fixed.** The mount could only refuse parallel writes, which serializes the ranks of a machine that write one file.
+SIGKILL ends the process.
+
+**Tests.** `write_completes_while_an_mmap_of_its_process_waits_for_it`, which timed out without the fix of 1. The expected-failure test
+`first_mmap_deadlocks_with_write` shows 2.
