@@ -59,8 +59,13 @@ impl MatchedEntries {
         is_from_ring: impl Fn(&RingEntry) -> Option<bool>,
     ) -> Result<Option<RingEntry>, AmbiguousEntries> {
         let is_write = transfer.direction == Direction::Write;
-        let get_rank =
-            |entry: &RingEntry| Some((!entry.has_other_length, self.is_new(entry, is_write, request_id)?));
+        let get_rank = |entry: &RingEntry| {
+            // Such an entry matches every later offset, so it does not show that the request's offset is explicit.
+            if entry.is_past_buffers && !entry.uses_position {
+                return None;
+            }
+            Some((!entry.is_past_buffers, !entry.has_other_length, self.is_new(entry, is_write, request_id)?))
+        };
         let Some(best_rank) = entries.iter().filter_map(get_rank).max() else { return Ok(None) };
         let candidates = Vec::from_iter(entries.iter().filter(|entry| get_rank(entry) == Some(best_rank)));
         let entry = *candidates[0];
@@ -71,7 +76,7 @@ impl MatchedEntries {
         if transfer.is_at_old_position && candidates.iter().any(is_conflict) {
             return Err(AmbiguousEntries);
         }
-        let (_, is_new) = best_rank;
+        let (.., is_new) = best_rank;
         if !is_new {
             // Linux AIO and `splice` leave no entry, so a move needs more than an entry that may have completed.
             let is_cause = !transfer.is_at_old_position || is_from_ring(&entry).ok_or(AmbiguousEntries)?;

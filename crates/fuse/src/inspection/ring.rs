@@ -49,7 +49,7 @@ pub(crate) struct RingEntry {
     pub(crate) ends_with_request: bool,
     /// The entry fits one request, but has another length. Only a size limit or a bad buffer explains that.
     pub(crate) has_other_length: bool,
-    /// The entry is a vectored write that ends before the request, unless the program has changed its array.
+    /// The entry is vectored and ends before the request, unless the program has changed its array.
     pub(crate) is_past_buffers: bool,
     pub(crate) id: EntryId,
 }
@@ -147,27 +147,19 @@ impl RawEntry {
         let buffer = Buffer { address: self.address, length: self.length.into() };
         let buffers =
             LazyCell::new(|| if is_vectored { read_buffers(thread, buffer) } else { Some(vec![buffer]) });
-        let contains_offset = |start: u64| match transfer.offset.checked_sub(start) {
-            Some(distance @ 1..) => {
-                let lengths = buffers.iter().flatten().map(|buffer| buffer.length);
-                distance < lengths.fold(0, u64::saturating_add)
+        let start = match (self.offset, descriptor) {
+            _ if self.flags & libc::RWF_APPEND != 0 => transfer.offset,
+            (POSITION_OFFSET, Some(descriptor)) if !transfer.is_at_old_position => {
+                thread.find_position(descriptor)?
             }
-            distance => distance.is_some(),
+            (POSITION_OFFSET, _) => transfer.offset,
+            (start, _) => start,
         };
+        let distance = transfer.offset.checked_sub(start)?;
+        let is_past_buffers = distance > 0
+            && distance >= buffers.iter().flatten().map(|buffer| buffer.length).fold(0, u64::saturating_add);
         // The program may have reused its array of buffers.
-        let may_contain_offset = |start| is_vectored && start <= transfer.offset || contains_offset(start);
-        let is_append = self.flags & libc::RWF_APPEND != 0;
-        let has_offset = match self.offset {
-            _ if is_append => true,
-            POSITION_OFFSET => {
-                transfer.is_at_old_position
-                    || descriptor.is_none_or(|descriptor| {
-                        thread.find_position(descriptor).is_some_and(may_contain_offset)
-                    })
-            }
-            start => may_contain_offset(start),
-        };
-        has_offset.then_some(())?;
+        (is_vectored || !is_past_buffers).then_some(())?;
         // The kernel ends a request early only if it has no page left. Each buffer can have two partial pages.
         let buffer_count = if is_vectored { self.length.into() } else { 1 };
         let ends_with_request = transfer.length / (rustix::param::page_size() as u64) + 2 * buffer_count
@@ -185,10 +177,7 @@ impl RawEntry {
             uses_position: self.offset == POSITION_OFFSET,
             ends_with_request,
             has_other_length: !is_vectored && !has_parallel_requests && transfer.length != buffer.length,
-            is_past_buffers: transfer.direction == Direction::Write
-                && !is_append
-                && self.offset != POSITION_OFFSET
-                && !contains_offset(self.offset),
+            is_past_buffers,
             id,
         })
     }

@@ -381,3 +381,32 @@ fn read_at_the_end_of_the_file_affects_no_later_read() {
     assert_eq!(read_with_sendfile(&file, 0, 4), b"data");
     assert_eq!(read_at(0), 4);
 }
+
+#[test]
+fn vectored_entry_hides_no_request_past_its_buffers() {
+    let directory = SharedDirectory::create();
+    let (mut file, mut ring) = (open_file(&directory.get_path(0, "file")), IoUring::new(8).unwrap());
+    let descriptor = types::Fd(file.as_raw_fd());
+    let header = [std::io::IoSlice::new(b"HEAD")];
+    let build_header_write =
+        |offset| opcode::Writev::new(descriptor, header.as_ptr().cast(), 1).offset(offset).build();
+    let mut run_in_order = |first: squeue::Entry, second| {
+        assert_eq!(run_batch(&mut ring, &[first.flags(squeue::Flags::IO_LINK), second]), [3, 4]);
+    };
+    file.write_all(b"head").unwrap();
+    run_in_order(build_write(&file, POSITION, b"one").build(), build_header_write(0));
+    file.write_all(b"two").unwrap();
+    assert_eq!(read_content(&file), b"HEADonetwo");
+
+    run_in_order(build_write(&file, 14, b"end").build(), build_header_write(POSITION));
+    assert_eq!((file.stream_position().unwrap(), read_content(&file)), (14, b"HEADonetwoHEADend".into()));
+
+    file.seek(std::io::SeekFrom::Start(4)).unwrap();
+    let (mut record, mut header) = ([0; 3], [0; 4]);
+    let buffers = [std::io::IoSliceMut::new(&mut header)];
+    run_in_order(
+        opcode::Read::new(descriptor, record.as_mut_ptr(), 3).offset(POSITION).build(),
+        opcode::Readv::new(descriptor, buffers.as_ptr().cast(), 1).build(),
+    );
+    assert_eq!((&header, &record, file.stream_position().unwrap()), (b"HEAD", b"one", 7));
+}
