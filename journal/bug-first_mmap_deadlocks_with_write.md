@@ -16,7 +16,7 @@ address space. `ps` blocked on that process.
 **Fix of 1.** `inspect_address_space` gives up an inspection that is still running after 100 ms if a thread of that process sleeps in a
 shared `mmap`. The answer is then unknown, and the thread's system call identifies the write. A plain timeout would fail calls on a loaded
 machine. The cost is a delay of 100 ms for such a write. `list_mapped_buffers` still waits: no `mmap` waits for a direct read, and giving
-up would lose the data. Each test now has a process of its own, too.
+up would lose the data.
 
 **2 is not fixed.** The mount could only refuse parallel writes, which serializes the ranks of a machine that write one file.
 SIGKILL ends the process.
