@@ -2,13 +2,10 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::ErrorKind;
 use std::ops::Deref;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
-use std::sync::mpsc;
+use std::sync::{Condvar, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -21,28 +18,27 @@ const CPUS_PER_CLUSTER: usize = 4;
 /// After this, the nodes are killed, which ends the calls that block in a mount.
 const TEST_TIMEOUT: Duration = Duration::from_secs(300);
 pub const CONDITION_TIMEOUT: Duration = Duration::from_secs(90);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PRINTED_LOG_LINE_COUNT: usize = 25;
 
-/// Limits the clusters that the processes of a test binary run at once. A test holds at most one.
-pub struct ClusterPermit {
-    /// Its abstract name is free again however the process ends.
-    _socket: UnixDatagram,
-}
+static RUNNING_CLUSTER_COUNT: Mutex<usize> = Mutex::new(0);
+static CLUSTER_ENDED: Condvar = Condvar::new();
+
+/// Limits the clusters that run at once. A test holds at most one.
+pub struct ClusterPermit(());
 
 impl ClusterPermit {
     pub fn acquire() -> Self {
         let limit = thread::available_parallelism().unwrap().get().div_ceil(CPUS_PER_CLUSTER);
-        loop {
-            for index in 0..limit {
-                let name = format!("stripefs-test-{}-{index}", std::os::unix::process::parent_id());
-                match UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name).unwrap()) {
-                    Err(error) if error.kind() == ErrorKind::AddrInUse => {}
-                    result => return Self { _socket: result.unwrap() },
-                }
-            }
-            thread::sleep(POLL_INTERVAL);
-        }
+        *CLUSTER_ENDED.wait_while(RUNNING_CLUSTER_COUNT.lock().unwrap(), |count| *count >= limit).unwrap() +=
+            1;
+        Self(())
+    }
+}
+
+impl Drop for ClusterPermit {
+    fn drop(&mut self) {
+        *RUNNING_CLUSTER_COUNT.lock().unwrap() -= 1;
+        CLUSTER_ENDED.notify_one();
     }
 }
 
@@ -209,6 +205,6 @@ pub fn wait_until(description: &str, mut is_satisfied: impl FnMut() -> bool) {
     let deadline = Instant::now() + CONDITION_TIMEOUT;
     while !is_satisfied() {
         assert!(Instant::now() < deadline, "timeout after {CONDITION_TIMEOUT:?} waiting until {description}");
-        thread::sleep(POLL_INTERVAL);
+        thread::sleep(Duration::from_millis(50));
     }
 }

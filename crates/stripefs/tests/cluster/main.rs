@@ -1,9 +1,5 @@
 //! Tests on real processes and mounts. They are one binary, because each binary takes long to link.
 
-// This `#[test]` gives each test a process of its own; docs/testing.md has the reasons.
-#[macro_use(test)]
-extern crate test_fork;
-
 mod archive;
 mod archive_verification;
 mod bench;

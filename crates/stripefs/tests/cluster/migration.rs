@@ -177,7 +177,6 @@ impl DirectWriter {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[test_fork::fork]
 async fn write_with_an_old_generation_is_refused_by_old_new_and_unmoved_objects() {
     const STRIPE_SIZE: usize = 64 * KIB;
     let cluster = TestCluster::start(6, 1);

@@ -209,7 +209,6 @@ fn an_evicted_mount_refuses_writes_through_its_locked_handles_and_keeps_working(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[test_fork::fork]
 async fn host_names_stay_text_and_every_server_reports_its_process() {
     let cluster = TestCluster::start(2, 0);
     let administration =

@@ -1,9 +1,5 @@
 //! Tests of the mount through the kernel. They need `/dev/fuse`, and the permission tests need root.
 
-// This `#[test]` gives each test a process of its own; docs/testing.md has the reasons.
-#[macro_use(test)]
-extern crate test_fork;
-
 #[allow(dead_code, reason = "the cluster tests use the rest")]
 #[path = "../cluster/fixture.rs"]
 mod fixture;

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ExitStatus};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::thread;
 
 use rustix::mount::{UnmountFlags, unmount};
@@ -80,27 +81,29 @@ fn set_file_system_ids(uid: u32, gid: u32) {
     }
 }
 
-/// An empty directory that the two mounts of a new cluster share.
+/// An empty directory in a cluster with two mounts, which the tests that run at the same time share.
 pub struct SharedDirectory {
     /// It is dropped first, because only root can delete the cluster.
     _user: Option<OrdinaryUser>,
-    pub cluster: TestCluster,
+    pub cluster: Arc<TestCluster>,
     pub name: String,
 }
 
 impl SharedDirectory {
     /// The calling thread becomes an [`OrdinaryUser`], and the cluster squashes root.
     pub fn create() -> Self {
-        let cluster = start_squashing_cluster(2, "defaults");
+        static CLUSTER: Mutex<Weak<TestCluster>> = Mutex::new(Weak::new());
+        let cluster = share_cluster(&CLUSTER, || start_squashing_cluster(2, "defaults"));
         Self::create_in_cluster(cluster, Some(OrdinaryUser::switch_thread()))
     }
 
     /// The cluster does not squash root.
     pub fn create_as_root() -> Self {
-        Self::create_in_cluster(start_cluster(2), None)
+        static CLUSTER: Mutex<Weak<TestCluster>> = Mutex::new(Weak::new());
+        Self::create_in_cluster(share_cluster(&CLUSTER, || start_cluster(2)), None)
     }
 
-    fn create_in_cluster(cluster: TestCluster, user: Option<OrdinaryUser>) -> Self {
+    fn create_in_cluster(cluster: Arc<TestCluster>, user: Option<OrdinaryUser>) -> Self {
         let name = format!("{:?}", thread::current().id());
         fs::create_dir(cluster.get_path(0, &name)).unwrap();
         Self { _user: user, cluster, name }
@@ -113,6 +116,13 @@ impl SharedDirectory {
     pub fn open_on_both_mounts(&self, name: &str) -> [File; 2] {
         [0, 1].map(|mount_index| open_file(&self.get_path(mount_index, name)))
     }
+}
+
+fn share_cluster(shared: &Mutex<Weak<TestCluster>>, start: fn() -> TestCluster) -> Arc<TestCluster> {
+    let mut shared = shared.lock().unwrap_or_else(PoisonError::into_inner);
+    let cluster = shared.upgrade().unwrap_or_else(|| Arc::new(start()));
+    *shared = Arc::downgrade(&cluster);
+    cluster
 }
 
 /// Keeps all storage servers stopped until it is dropped.
