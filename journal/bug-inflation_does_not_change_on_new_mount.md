@@ -8,6 +8,7 @@ ended after 30 s. No node logged a warning about it.
 
 **Cause.** Unknown. Each has four threads that write without a pause.
 
-**Fix.** Not fixed. That commit is reverted, which does not explain the failure.
+**Fix.** Not fixed. That commit is reverted. In one run of the whole suite after that, the first two passed, and the third had not ended
+after 200 s. 34ac6d7c, which precedes all these runs, is not ruled out as the cause.
 
 **Test.** None yet. Apply 4be5c206 and run the tests of `extension`.
