@@ -36,17 +36,8 @@ impl Growth<'_> {
         let inode = self.0;
         let release_reads = async move {
             inode.wait_for_pages(|pages| pages.has_parked_reads()).await;
-            let mut send_time = Instant::now();
-            while inode.query_cached_size().await.is_some_and(|cached_size| cached_size < size) {
-                if !inode.state.lock().has_update() {
-                    return;
-                }
-                // A short read or a late forced reply may have lowered the size again.
-                if send_time.elapsed() >= LOCK_TIMEOUT {
-                    send_time = Instant::now();
-                    inode.detach_raise(size, inode.send_size(size));
-                }
-                tokio::time::sleep(SIZE_POLL_INTERVAL).await;
+            if !inode.wait_for_raised_size(size).await {
+                return;
             }
             drop(self);
             _ = inode.wait_until(CacheState::has_deferred_size).await;
@@ -65,6 +56,41 @@ impl KernelInode {
         self.pages.lock().growth_offset = Some(old_size);
         let growth = Growth(self);
         self.run_unless_size_is_unknown(self.invalidate_pages(old_size..u64::MAX)).await.map(|()| growth)
+    }
+
+    /// Follows the start of a raise. Returns true once the kernel has `size`, and false if the update becomes obsolete.
+    async fn wait_for_raised_size(self: &Arc<Self>, size: u64) -> bool {
+        let mut send_time = Instant::now();
+        while self.has_cached_size_below(size).await {
+            if !self.state.lock().has_update() {
+                return false;
+            }
+            // A short read or a late forced reply may have lowered the size again.
+            if send_time.elapsed() >= LOCK_TIMEOUT {
+                send_time = Instant::now();
+                self.detach_raise(size, self.send_size(size));
+            }
+            tokio::time::sleep(SIZE_POLL_INTERVAL).await;
+        }
+        true
+    }
+
+    async fn has_cached_size_below(self: &Arc<Self>, size: u64) -> bool {
+        self.query_cached_size().await.is_some_and(|cached_size| cached_size < size)
+    }
+
+    /// Raises the size to that of a refresh whose calls do not return, and returns whether it has done so.
+    ///
+    /// Linux 7.3 waits for the old last page before it applies attributes with a larger size. The read that has locked
+    /// that page may be waiting for this refresh. A notification sets the size first.
+    pub(super) async fn raise_for_blocked_refresh(self: &Arc<Self>, queried_size: u64) -> bool {
+        let size = self.state.lock().get_refresh_size(queried_size);
+        let Some(size) = size.filter(|_| !self.pages.lock().locked_ranges.is_empty()) else { return false };
+        if !self.has_cached_size_below(size).await || self.state.lock().get_refresh_size(size).is_none() {
+            return false;
+        }
+        self.detach_raise(size, self.send_size(size));
+        self.wait_for_raised_size(size).await
     }
 
     /// Precedes each fetch of a page read. A later growth waits for that read, and then drops its pages.

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 
 use super::connection::{Connection, OwnCall};
 use super::last_page::LastPage;
-use super::state::{CacheState, INFLATED_SIZE, Step};
+use super::state::{CacheState, INFLATED_SIZE, LOCK_TIMEOUT, Step};
 use super::{KernelInode, Result, Version};
 use crate::convert::to_errno;
 use crate::task::start_task;
@@ -226,7 +226,7 @@ impl KernelInode {
         };
         // An older reply could be applied after the refresh, if that finds nothing to change.
         _ = self.context.connection.displace_replies(self.file);
-        let mut calls = FuturesUnordered::new();
+        let (mut calls, mut check_time) = (FuturesUnordered::new(), Instant::now());
         while self.state.lock().get_refresh_size(attributes.size).is_some() {
             if calls.len() < MAX_REFRESH_CALL_COUNT {
                 calls.push(self.start_refresh_call(call.clone(), last_page.clone()));
@@ -250,6 +250,13 @@ impl KernelInode {
                 Ok(Some(Err(error))) => {
                     tracing::warn!(file = %self.file, "cannot refresh the kernel's attributes: {error}");
                     return Err(Errno::EIO);
+                }
+                // The check displaces the replies to these calls, so it must leave them time to be applied.
+                Err(_) if check_time.elapsed() >= LOCK_TIMEOUT => {
+                    if self.raise_for_blocked_refresh(attributes.size).await {
+                        calls.clear();
+                    }
+                    check_time = Instant::now();
                 }
                 Ok(None) | Err(_) => {}
             }
