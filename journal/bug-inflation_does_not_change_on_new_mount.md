@@ -1,14 +1,13 @@
-# Three tests of the inflated size time out in a process of their own (open)
+# Threads that shared a descriptor kept extending a file one at a time
 
-**Found by.** 4be5c206, which gave each mount test a process and a cluster of its own.
+**Found by** `inflated_size_is_invisible_while_writers_run`, which waited 30 to 90 s for an inflated size when it ran alone.
 
-**How it showed.** `inflated_size_is_invisible_while_writers_run` and `burst_of_opens_keeps_the_inflated_size_invisible` waited 90 s for an
-inflated size, and `last_page_keeps_the_writes_that_commit_while_the_inflation_ends` ran for 300 s. In a second run, the same three had not
-ended after 30 s. No node logged a warning about it.
+**Cause.** The mount inflated the size when an extending write followed another thread's write. But a thread that releases the inode lock
+often takes it again at once. The next thread has then chosen its offset before those writes, so its first write does not extend the file,
+and its second follows its own. A trace showed no inflation in 1,580 writes.
 
-**Cause.** Unknown. Each has four threads that write without a pause.
+**Fix.** An extending write is also compared with the previous extending write.
 
-**Fix.** Not fixed. That commit is reverted. In one run of the whole suite after that, the first two passed, and the third had not ended
-after 200 s. 34ac6d7c, which precedes all these runs, is not ruled out as the cause.
+**Test.** `users::tests::threads_that_extend_after_an_overtaken_write_inflate`.
 
-**Test.** None yet. Apply 4be5c206 and run the tests of `extension`.
+**Cost.** None.

@@ -35,6 +35,8 @@ pub(super) struct Users {
     last_opener: Option<Writer>,
     /// The writer and the end of the latest write.
     last_write: Option<(Writer, u64)>,
+    /// The same for the latest extending write. A writer that has waited for the inode lock is no longer at the end.
+    last_extension: Option<(Writer, u64)>,
     pub(super) has_concurrent_writers: bool,
     /// The kernel has read pages. It does not report when it has dropped the last one.
     pub(super) has_pages: bool,
@@ -67,15 +69,20 @@ impl Users {
         if !self.has_handles() {
             *self = Self::default();
         } else if usage == HandleUse::Write && self.writer_count <= 1 {
-            (self.has_concurrent_writers, self.last_write) = (false, None);
+            (self.has_concurrent_writers, self.last_write, self.last_extension) = (false, None, None);
         }
     }
 
     pub(super) fn record_write(&mut self, writer: Writer, range: &Range<u64>, extends: bool) {
-        // Threads that continue each other's writes share a file position, which serializes them anyway.
         let previous_write = self.last_write.replace((writer, range.end));
+        if !extends {
+            return;
+        }
+        let previous_extension = self.last_extension.replace((writer, range.end));
+        // Threads that continue each other's writes share a file position, which serializes them anyway.
+        let is_concurrent = |(previous, end)| previous != writer && end != range.start;
         self.has_concurrent_writers |=
-            extends && previous_write.is_some_and(|(previous, end)| previous != writer && end != range.start);
+            previous_write.into_iter().chain(previous_extension).any(is_concurrent);
     }
 
     pub(super) fn has_handles(&self) -> bool {
@@ -143,5 +150,15 @@ mod tests {
         };
         assert!(inflates(2, 20..30, true));
         assert!(!inflates(1, 20..30, true) && !inflates(2, 10..20, true) && !inflates(2, 0..5, false));
+    }
+
+    #[test]
+    fn threads_that_extend_after_an_overtaken_write_inflate() {
+        let mut users = open_for_writing(&[1]);
+        users.record_write(Writer::Thread(1), &(20..30), true);
+        users.record_write(Writer::Thread(2), &(0..10), false);
+        assert!(!users.permit_inflation());
+        users.record_write(Writer::Thread(2), &(40..50), true);
+        assert!(users.permit_inflation());
     }
 }
