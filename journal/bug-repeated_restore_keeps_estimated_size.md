@@ -1,4 +1,4 @@
-# `repeated_restore_keeps_estimated_size` (open)
+# `repeated_restore_keeps_estimated_size`
 
 **Found by.** An independent tester (a model).
 
@@ -18,6 +18,9 @@ It affects files that end before their first absent stripe.
 
 Elsewhere: `estimate_totals` also changes `modification_time` (no difference seen).
 
-**Fix.** Not fixed.
+**Fix.** The restore records the size without the lost byte in `PROVEN_SIZES`. Until a truncate, labels carry that size and are marked as not
+sealed, so the next restore measures or estimates the size again.
 
-**Test.** None yet.
+**Test.** `a_damaged_file_gets_its_exact_size_when_its_servers_return`
+
+**Cost.** A new table, and a lookup in it for each label, truncate and deletion.

@@ -1,4 +1,4 @@
-# `restore_accepts_abandoned_backup` (open)
+# `restore_accepts_abandoned_backup`
 
 **Found by.** An independent tester (a model).
 
@@ -21,6 +21,11 @@ Nothing identifies the restore to which a backup or a disk belongs.
 
 Elsewhere: restore/mod.rs:167 (`is_retired`) makes the same comparison for archive copies (not seen).
 
-**Fix.** Not fixed.
+**Fix.** Each restore appends its first epoch and its backup to the state's `RestoreAncestry`. Servers get that at their registration and store it
+on each disk. A restore refuses a backup whose cluster precedes the disks' cluster without being its ancestor, and names the right backup.
+The later restore may itself have been the mistake, so the backup's own path is still accepted, with a warning and exit status 3.
+File IDs now skip as far as the other IDs, which already lay above those of the earlier restore, so the later files then reach `/lost+found`.
 
-**Test.** None yet.
+**Test.** `the_backup_of_an_abandoned_restore_is_used_only_by_its_own_path`
+
+**Cost.** A new row, and a field in registrations and disk labels. Only the last 16 restores are known, and none that 0.3.0 has run.

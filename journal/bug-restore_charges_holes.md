@@ -1,4 +1,4 @@
-# `restore_charges_holes` (open)
+# `restore_charges_holes`
 
 **Found by.** An independent tester (a model).
 
@@ -15,6 +15,8 @@ Cause (from the source): controller-state/src/restore/copies.rs:56 sets `stored_
 
 Elsewhere: by the source, the upgrade does not queue the files that 7b16ad1 has truncated either (see upgrade_keeps_stale_manifests).
 
-**Fix.** Not fixed.
+**Fix.** The restore maps the valid part of each truncated copy. If that read fails, it charges the copy's data, up to the valid length.
 
-**Test.** None yet.
+**Test.** `the_holes_of_a_released_file_are_not_charged`
+
+**Cost.** The restore reads the extent tables of truncated copies.

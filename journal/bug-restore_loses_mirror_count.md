@@ -1,4 +1,4 @@
-# `restore_loses_mirror_count` (open)
+# `restore_loses_mirror_count`
 
 **Found by.** An independent tester (a model).
 
@@ -12,6 +12,9 @@ Cause (from the source): `set_copy_count` (controller-state/src/command/copies.r
 
 Elsewhere (seen in random runs): `mirror split` of a released file, and `migrate -c/-N` of a released file that was truncated to 0.
 
-**Fix.** Not fixed.
+**Fix.** A new copy count, a restripe and a new placement of an archived file without objects queue the update of its manifest. The new copy
+count also raises the generation, which orders the manifest against a backup.
 
-**Test.** None yet.
+**Test.** `a_released_file_keeps_its_new_copy_count`
+
+**Cost.** One write to the tier for each such change.

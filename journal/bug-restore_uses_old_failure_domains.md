@@ -1,4 +1,4 @@
-# `restore_uses_old_failure_domains` (open)
+# `restore_uses_old_failure_domains`
 
 **Found by.** An independent tester (a model).
 
@@ -15,6 +15,9 @@ The `MembershipSummary` on the disks has no domains, so `can_hide_objects` is fa
 
 Elsewhere: `earlier_losses` in the same function uses the same records.
 
-**Fix.** Not fixed.
+**Fix.** The summary on each disk has the servers' domains. Two lost servers count as one domain only if both it and the backup say so.
 
-**Test.** None yet.
+**Test.** `lost_servers_that_no_longer_share_a_failure_domain_count_as_two`
+
+**Cost.** Up to 2 bytes for each server in heartbeat replies and disk labels. The label has room for the domains of 1,024 servers. In a larger
+cluster, each lost server without an entry counts as a domain, so more files are listed as doubtful.

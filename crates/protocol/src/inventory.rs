@@ -11,6 +11,7 @@ use stripefs_layout::{
 
 use crate::VersionSet;
 use crate::archive::TierIdentity;
+use crate::backup::BackupId;
 use crate::history::CommittedPrefix;
 
 /// A file's owner and layout, which each replica of its objects stores. The default is the absence of one.
@@ -101,6 +102,34 @@ pub struct RestoreHints {
     pub disk_count: u32,
     pub membership: Option<MembershipSummary>,
     pub tier: Option<TierIdentity>,
+    pub ancestry: RestoreAncestry,
+}
+
+/// The last restores from which a cluster descends, the oldest first. Each is its first epoch, which is random and
+/// above the epochs on all disks that have reported to it, and its backup.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreAncestry(Vec<(Epoch, BackupId)>);
+
+impl RestoreAncestry {
+    /// Keeps a disk's label within its block.
+    pub const MAX_RESTORE_COUNT: usize = 16;
+
+    pub fn add_restore(&mut self, epoch: Epoch, backup: BackupId) {
+        self.0.push((epoch, backup));
+        self.0.drain(..self.0.len().saturating_sub(Self::MAX_RESTORE_COUNT));
+    }
+
+    pub fn get_last_restore(&self) -> Option<(Epoch, BackupId)> {
+        self.0.last().copied()
+    }
+
+    /// Returns whether this cluster was restored after that of `other`, and does not descend from it.
+    pub fn has_abandoned(&self, other: &Self) -> bool {
+        other.get_last_restore().is_some_and(|restore| {
+            let may_be_dropped = self.0.len() >= Self::MAX_RESTORE_COUNT && restore < self.0[0];
+            Some(restore) < self.get_last_restore() && !self.0.contains(&restore) && !may_be_dropped
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -123,9 +152,24 @@ pub struct MembershipSummary {
     pub target_count: u32,
     /// Indexed by the server's ID, and cut off at [`Self::MAX_SERVER_COUNT`].
     pub servers: Vec<ServerContent>,
+    /// For each server, the lowest ID in its failure domain. May be cut off.
+    pub domains: Vec<u16>,
+    /// A bitmap of the targets that are out of service and that no file references. May be cut off.
+    pub rebuilt_targets: Vec<u8>,
 }
 
 impl MembershipSummary {
     /// Keeps a disk's label within its block.
     pub const MAX_SERVER_COUNT: usize = 3072;
+
+    /// Cuts the other lists to the bytes that `servers` leaves. A restore assumes the worst for a missing entry.
+    pub fn truncate_lists(&mut self) {
+        let free_bytes = Self::MAX_SERVER_COUNT.saturating_sub(self.servers.len());
+        self.domains.truncate(free_bytes / 2);
+        self.rebuilt_targets.truncate(free_bytes - 2 * self.domains.len());
+    }
+
+    pub fn is_target_rebuilt(&self, target: TargetId) -> bool {
+        self.rebuilt_targets.get(target.0 as usize / 8).is_some_and(|bits| bits & (1 << (target.0 % 8)) != 0)
+    }
 }

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefs_engine::{Store, StoreError};
 use stripefs_layout::{Epoch, Generation, ReplicaId, ServerId};
-use stripefs_protocol::inventory::{MembershipSummary, RestoreHints};
+use stripefs_protocol::inventory::{MembershipSummary, RestoreAncestry, RestoreHints};
 use stripefs_protocol::metadata::{
     DiskEvidence, DiskLabel, JoinCluster, MetadataError, MetadataEvidence, MetadataPosition, RegisterServer,
     Registration, Suspension,
@@ -29,6 +29,7 @@ pub(crate) struct SeenMetadata {
     membership: Mutex<Option<MembershipSummary>>,
     server: ServerId,
     disk_count: u32,
+    ancestry: RestoreAncestry,
 }
 
 impl SeenMetadata {
@@ -164,6 +165,7 @@ pub(crate) async fn register_server(
         membership: Mutex::default(),
         server: registration.server,
         disk_count: stores.len() as u32,
+        ancestry: registration.ancestry.clone(),
     };
     Ok((registration, seen_metadata))
 }
@@ -178,6 +180,7 @@ pub(crate) async fn store_evidence(target: &Target) {
         disk_count: seen.disk_count,
         membership: seen.membership.lock().clone().or_else(|| label.restore_hints.membership.clone()),
         tier: target.node.archive.get_identity().or(label.restore_hints.tier),
+        ancestry: seen.ancestry.clone(),
     };
     if (label.metadata_position, label.last_epoch, &label.restore_hints) != (position, last_epoch, &hints) {
         let change = move |label: &mut DiskLabel| {

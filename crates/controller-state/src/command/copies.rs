@@ -6,6 +6,7 @@ use stripefs_consensus::{Transaction, View};
 use stripefs_layout::{Coding, DEFAULT_COPY_COUNT, Placement, ServerId, Striping};
 use stripefs_protocol::metadata::{MetadataError, ServerState, SetCopyCount};
 
+use super::manifests::queue_manifest_update;
 use crate::UpdateError;
 use crate::record::FileUpdate;
 use crate::record::tables::SERVERS;
@@ -76,5 +77,9 @@ pub fn set_copy_count(transaction: &mut dyn Transaction, request: &SetCopyCount)
     update.record.set_striping(striping);
     update.record.striping.frozen_copy_count = None;
     update.record.revision += 1;
+    if queue_manifest_update(update.transaction, file, false)? {
+        // Only the generation orders a manifest's label against a backup.
+        update.record.start_barrier(None, false);
+    }
     Ok(update.store_record()?)
 }

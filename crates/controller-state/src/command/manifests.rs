@@ -51,12 +51,13 @@ fn add_file(
     Ok(())
 }
 
-/// Follows a change of the attributes or the striping of `file`, which need not be a regular file.
+/// Follows a change of the attributes or the striping of `file`, which need not be a regular file. Returns
+/// whether it has queued the file.
 pub fn queue_manifest_update(
     transaction: &mut dyn Transaction,
     file: FileId,
     changes_permissions: bool,
-) -> Result<(), StoreError> {
+) -> Result<bool, StoreError> {
     if MANIFEST_CHANGE_COUNT.get_row(transaction, &())?.is_some()
         && let Some(record) = FILES.get_row(transaction, &file)?
         && (record.archive.stored.is_some() || record.archive.upload.is_some())
@@ -64,8 +65,9 @@ pub fn queue_manifest_update(
         && (changes_permissions || record.list_current_objects().next().is_none())
     {
         add_file(transaction, file, None)?;
+        return Ok(true);
     }
-    Ok(())
+    Ok(false)
 }
 
 pub fn apply_change(

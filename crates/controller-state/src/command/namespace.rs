@@ -89,6 +89,7 @@ pub fn truncate_file(
         return Err(FileError::FileTooLarge.into());
     }
     let mut update = FileUpdate::load(transaction, file)?;
+    update.delete_proven_size()?;
     let record = &mut update.record;
     record.start_barrier(Some(size), true);
     record.size = size;

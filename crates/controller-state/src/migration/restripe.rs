@@ -48,6 +48,7 @@ pub(super) fn swap_objects(update: &mut FileUpdate, restripe: Restripe) -> Resul
     if unseals && record.get_clean_copy().is_none() {
         record.seal_state = SealState::Unsealed;
     }
+    crate::queue_manifest_update(update.transaction, update.file, false)?;
     update_report(update, id, |report| report.old_generation = generation)?;
     start_fill(update, id, plan.components, false)
 }

@@ -98,6 +98,7 @@ fn commit_swap(update: &mut FileUpdate, swaps: &[ObjectSwap], moved_bytes: u64) 
         let mut striping = update.record.get_striping().into_owned();
         striping.placement = placement;
         update.record.set_striping(striping);
+        crate::queue_manifest_update(update.transaction, update.file, false)?;
     }
     update_report(update, id, |report| {
         (report.new_generation, report.moved_bytes) = (Some(generation), moved_bytes)

@@ -1,11 +1,12 @@
 //! The content of the label that each replica of a file's objects stores.
 
 use serde::{Deserialize, Serialize};
-use stripefs_consensus::encode_value;
-use stripefs_layout::{Generation, ObjectId, ShardId, Timestamp};
+use stripefs_consensus::{StoreError, View, encode_value};
+use stripefs_layout::{FileId, Generation, ObjectId, ShardId, Timestamp};
 use stripefs_protocol::inventory::FileLabel;
 
-use super::{BackingRecord, FileRecord, SourceRecord};
+use super::tables::PROVEN_SIZES;
+use super::{BackingRecord, FileRecord, SealState, SourceRecord};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileOwner {
@@ -66,6 +67,19 @@ impl LayoutSummary {
             (shards.first().map(|shard| shard.id).unwrap_or_default(), shards.len() as u8)
         });
         Self { owner, server_count, components: components.collect(), groups: groups.collect(), record }
+    }
+
+    /// A repeated restore may have the lost object, and must not take the estimated size of `file` for a lower bound.
+    pub fn remove_size_estimate(mut self, view: &dyn View, file: FileId) -> Result<Self, StoreError> {
+        if let Some((size, estimated_size)) = PROVEN_SIZES.get_row(view, &file)?
+            && self.record.size == estimated_size
+        {
+            self.record.size = size;
+            if self.record.seal_state == SealState::Sealed {
+                self.record.seal_state = SealState::Sealing;
+            }
+        }
+        Ok(self)
     }
 
     /// `change_time` is the inode's, and orders the changes of the owner.

@@ -77,6 +77,10 @@ pub const LAST_RETAINED_REPLICA: Table<(), ReplicaId> = Table::new(190);
 pub const LAST_RETAINED_COPY: Table<(), ArchiveCopyId> = Table::new(195);
 /// The backups from which this state was restored. A repeated restore needs them, so they are not pruned.
 pub const RESTORED_BACKUPS: Table<(), Vec<stripefs_protocol::backup::BackupId>> = Table::new(196);
+/// Each disk stores it, so that a restore recognizes the backup of a cluster that was abandoned.
+pub const RESTORE_ANCESTRY: Table<(), stripefs_protocol::inventory::RestoreAncestry> = Table::new(197);
+/// For a damaged file whose size a restore has raised to include a lost byte, the size before and after that.
+pub const PROVEN_SIZES: Table<FileId, (u64, u64)> = Table::new(198);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {

@@ -158,7 +158,16 @@ impl<'a> FileUpdate<'a> {
         Ok(())
     }
 
+    /// Call it when the record's size ceases to be the estimate of a restore.
+    pub fn delete_proven_size(&mut self) -> Result<(), StoreError> {
+        if PROVEN_SIZES.get_row(self.transaction, &self.file)?.is_some() {
+            PROVEN_SIZES.delete_row(self.transaction, &self.file);
+        }
+        Ok(())
+    }
+
     pub fn delete_record(mut self) -> Result<(), StoreError> {
+        self.delete_proven_size()?;
         self.delete_seal_end()?;
         FILES.delete_row(self.transaction, &self.file);
         self.update_indexes(&IndexEntries::default(), false)

@@ -53,7 +53,7 @@ impl<'a> NewestCopy<'a> {
             record.set_striping(label.striping.clone());
             (record.size, record.modification_time, length) =
                 (label.size, label.modification_time, label.valid_length);
-            record.stored_bytes = record.stored_bytes.min(length);
+            record.stored_bytes = record.stored_bytes.min(length).min(self.found.data_bytes);
         }
         let (source, stored_bytes) = (SourceRecord::Archive(copy.id), record.stored_bytes);
         record.backing = Some(BackingRecord { source, length, stored_bytes, migration: None });

@@ -19,7 +19,7 @@ pub struct FoundCopy {
     /// `None` if it is unreadable, so that only a record can describe the copy.
     pub manifest: Option<(ArchiveCopy, FileDescription)>,
     pub label: Option<CopyLabel>,
-    /// Without holes, according to `manifest`.
+    /// Without holes, according to `manifest`, up to the valid length in `label`.
     pub data_bytes: u64,
 }
 
@@ -106,11 +106,12 @@ impl HighestIds {
     }
 
     /// Raises the controller's counters above these IDs by `skipped_count`, which covers what has left no trace.
+    /// Returns the count for the other counters, which includes what leaders and restores have skipped since the backup.
     pub fn raise_counters(
         &self,
         transaction: &mut dyn Transaction,
         skipped_count: u64,
-    ) -> Result<(), StoreError> {
+    ) -> Result<u64, StoreError> {
         let (mut counters, mut archive) = (Counters::load(transaction)?, ArchiveCounters::load(transaction)?);
         // Every server knows a recent epoch, and each leader has skipped as many objects and replicas as epochs.
         let skipped_count = skipped_count.saturating_add(self.epoch.0.saturating_sub(counters.last_epoch.0));
@@ -127,6 +128,6 @@ impl HighestIds {
         ARCHIVE_COUNTERS.put_row(transaction, &(), &archive);
         LAST_RETAINED_COPY.put_row(transaction, &(), &archive.last_copy);
         LAST_RETAINED_REPLICA.put_row(transaction, &(), &self.replica);
-        Ok(())
+        Ok(skipped_count)
     }
 }

@@ -15,7 +15,7 @@ use crate::command::retirement::forget_replicas;
 use crate::migration::abort::abort_all_migrations;
 use crate::migration::backing::register_fill;
 use crate::migration::queue::enqueue_migration;
-use crate::record::tables::PENDING_MANIFESTS;
+use crate::record::tables::{PENDING_MANIFESTS, PROVEN_SIZES};
 use crate::record::{
     ComponentObjects, FileOwner, FileRecord, FileUpdate, LayoutSummary, ObjectRecord, SealState,
 };
@@ -82,7 +82,8 @@ fn has_later_object(components: &[ComponentObjects], evidence: &FileEvidence) ->
 
 /// Takes the place of a seal, if the file lacks an object. That object may have extended the file, so the size includes
 /// a byte of it: a sequential reader then gets an error instead of an early end of the file.
-fn estimate_totals(record: &mut FileRecord, objects: &[FoundObject], disks: &RestoredDisks) {
+fn estimate_totals(update: &mut FileUpdate, objects: &[FoundObject], disks: &RestoredDisks) {
+    let record = &mut update.record;
     let lost_stripes = Vec::from_iter(list_lost_objects(record, disks).map(|object| object.stripe));
     if lost_stripes.is_empty() {
         return;
@@ -97,7 +98,10 @@ fn estimate_totals(record: &mut FileRecord, objects: &[FoundObject], disks: &Res
     }
     let lost_ends =
         lost_stripes.iter().filter_map(|stripe| Some(stripe.find_owned_range(0..MAX_FILE_SIZE)?.start + 1));
-    record.size = record.size.max(lost_ends.min().unwrap_or(0));
+    if let Some(estimated_size) = lost_ends.min().filter(|end| *end > record.size) {
+        PROVEN_SIZES.put_row(update.transaction, &update.file, &(record.size, estimated_size));
+        record.size = estimated_size;
+    }
 }
 
 fn list_lost_objects<'a>(
@@ -172,7 +176,7 @@ fn rebuild_record(
     }
     add_objects(update, &objects, loss)?;
     if update.record.seal_state != SealState::Sealed || !has_replicas {
-        estimate_totals(&mut update.record, &objects, disks);
+        estimate_totals(update, &objects, disks);
     }
     let lacks_shards = add_shards(update, &summary.groups, evidence, loss);
     Ok(match (lacks_objects || lacks_shards || lacks_backing, may_be_outdated) {
@@ -226,7 +230,12 @@ pub fn restore_file(
         update.record.archive.stored = copy.map(|copy| copy.stored);
         FileOutcome::Unchanged
     } else {
-        let summary = label.unwrap_or_else(|| LayoutSummary::new(&backup, FileOwner::default(), 0));
+        let summary = match label {
+            Some(label) => label,
+            None => LayoutSummary::new(&backup, FileOwner::default(), 0)
+                .remove_size_estimate(update.transaction, file)?,
+        };
+        update.delete_proven_size()?;
         rebuild_record(&mut update, summary, evidence, disks)?
     };
     if *has_diverged && outcome == FileOutcome::Rebuilt {

@@ -9,6 +9,9 @@ use super::membership::{create_server, create_target};
 use crate::record::tables::{SERVERS, TARGETS};
 use crate::record::{FileRecord, ServerRecord};
 
+/// A server's failure domain in its record, and in the newest summary on the disks.
+type FailureDomain = (String, Option<u32>);
+
 #[derive(Default)]
 pub struct RestoredDisks {
     /// By the ID of each disk that has reported.
@@ -21,7 +24,7 @@ pub struct RestoredDisks {
     /// The targets that have reported, and have their ID of the earlier cluster.
     pub(super) present_targets: BTreeSet<TargetId>,
     /// The targets that were lost before the backup and never rebuilt, in other domains than those above.
-    pub(super) earlier_losses: BTreeMap<TargetId, String>,
+    pub(super) earlier_losses: BTreeMap<TargetId, FailureDomain>,
     /// They include the placeholder target of each earlier restore.
     pub(super) earlier_placeholders: BTreeSet<TargetId>,
     /// Holds whatever no disk has. It and its server exist only if a record names it.

@@ -173,10 +173,26 @@ impl Membership {
         Ok(())
     }
 
+    /// Returns whether `server` lacks disks, but none with data. A target whose owner is unknown may be one of them.
+    fn lacks_only_rebuilt_targets(&self, server: ServerId, summary: &MembershipSummary) -> bool {
+        let targets = (0..).map(TargetId).zip(&self.targets.0).filter(|(id, target)| {
+            !self.disks.present_targets.contains(id)
+                && target.as_ref().is_none_or(|target| target.server == server)
+        });
+        let absent_targets = Vec::from_iter(targets.map(|(id, _)| id));
+        !absent_targets.is_empty() && absent_targets.into_iter().all(|id| summary.is_target_rebuilt(id))
+    }
+
     /// Runs after all reports are added, while the absent servers and targets have their records of the backup.
     fn count_losses(&mut self, reports: &[ServerReport], absent: &AbsentServers) {
         let summary = find_newest_membership(reports);
         let get_content = |id: u32| summary.and_then(|summary| summary.servers.get(id as usize).copied());
+        // Two servers may hold a whole write set unless they shared a domain both at the backup and at the loss.
+        let get_domain = |id: u32, server: &ServerRecord| {
+            let last_domain = summary
+                .map(|summary| summary.domains.get(id as usize).map_or(id, |&first_id| first_id.into()));
+            (server.failure_domain.clone(), last_domain)
+        };
         let mut unrepaired_servers = BTreeSet::new();
         for (id, target) in (0..).map(TargetId).zip(&self.targets.0) {
             let Some(target) = target else { continue };
@@ -187,7 +203,7 @@ impl Membership {
                 && self.referenced_targets.contains(&id)
                 && get_content(target.server.0).is_none_or(|content| content == ServerContent::Lost)
             {
-                self.disks.earlier_losses.insert(id, server.failure_domain.clone());
+                self.disks.earlier_losses.insert(id, get_domain(target.server.0, server));
                 unrepaired_servers.insert(target.server.0);
             }
         }
@@ -202,8 +218,12 @@ impl Membership {
             };
             let has_reported = reports.iter().any(|report| report.request.server.name == server.name);
             let has_lost_data = get_content(id) == Some(ServerContent::Lost) || (had_data && !has_reported);
-            if unknown_names.remove(&server.name) || (has_lost_data && !unrepaired_servers.contains(&id)) {
-                lost_domains.insert(&server.failure_domain);
+            let is_complete = has_reported
+                && summary.is_some_and(|summary| self.lacks_only_rebuilt_targets(ServerId(id), summary));
+            if (unknown_names.remove(&server.name) && !is_complete)
+                || (has_lost_data && !unrepaired_servers.contains(&id))
+            {
+                lost_domains.insert(get_domain(id, server));
             }
         }
         self.disks.earlier_losses.retain(|_, domain| !lost_domains.contains(domain));

@@ -93,11 +93,13 @@ fn build_configuration(step: &Step, object: &ObjectRecord) -> ObjectConfiguratio
     }
 }
 
-/// Returns `None` if the read of the inode fails, which ends the term.
+/// Returns `None` if a read of the state fails, which ends the term.
 fn build_label(step: &Step) -> Option<FileLabel> {
-    let owner = (step.controller.get_owner)(&*step.controller.get_view(), step.file).ok()?;
+    let view = step.controller.get_view();
+    let owner = (step.controller.get_owner)(&*view, step.file).ok()?;
     let (owner, _, change_time) = owner.unwrap_or_default();
-    Some(LayoutSummary::new(step.record, owner, step.cluster.servers.len() as u32).encode_label(change_time))
+    let summary = LayoutSummary::new(step.record, owner, step.cluster.servers.len() as u32);
+    Some(summary.remove_size_estimate(&*view, step.file).ok()?.encode_label(change_time))
 }
 
 impl Reconciler {

@@ -4,6 +4,7 @@ use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::lineage::AdmitServer;
 use stripefs_controller_state::command::membership::Register;
 use stripefs_controller_state::command::timeline::Witness;
+use stripefs_controller_state::record::tables::RESTORE_ANCESTRY;
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_protocol::metadata::{
     DiskIdentity, JoinCluster, MetadataError, RegisterServer, Registration, TargetRegistration,
@@ -113,6 +114,7 @@ impl Controller {
         .await?;
         self.announce_topology_change();
 
+        let ancestry = self.read_state(|view, _| RESTORE_ANCESTRY.get_row(view, &()))?.unwrap_or_default();
         let targets: Option<_> = list_targets().map(|target| Some(target?.0)).collect();
         let cluster = self.cluster.read();
         let server = cluster.servers.iter().find(|(_, server)| {
@@ -126,6 +128,6 @@ impl Controller {
         let epoch = server.record.registration;
         tracing::info!(server = %id, name = ?request.name, %epoch, "a storage server has registered");
         let (capability_key, position) = (self.capability_key.clone(), self.get_position());
-        Ok(Registration { server: id, epoch, targets, capability_key, position })
+        Ok(Registration { server: id, epoch, targets, capability_key, position, ancestry })
     }
 }

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use stripefs_consensus::{StateBuilder, StoreError, Transaction, decode_row_page};
 use stripefs_controller_state::record::archive::{ArchiveCounters, TierRecord};
 use stripefs_controller_state::record::tables::{
-    ARCHIVE_COPIES, FILES, RESTORED_BACKUPS, RETIRED_COPIES, REVOKED_NAMES, TIER,
+    ARCHIVE_COPIES, Counters, FILES, RESTORE_ANCESTRY, RESTORED_BACKUPS, RETIRED_COPIES, REVOKED_NAMES, TIER,
 };
 pub use stripefs_controller_state::restore::{AbsentServers, FileOutcome, FoundCopy};
 use stripefs_controller_state::restore::{
@@ -94,6 +94,15 @@ fn add_revocations(transaction: &mut dyn Transaction, settings: &[LearnedSetting
     Ok(())
 }
 
+/// Call it after the counters are raised.
+fn extend_ancestry(transaction: &mut dyn Transaction) -> Result<()> {
+    let backup = RESTORED_BACKUPS.get_row(transaction, &())?.unwrap_or_default().pop().unwrap_or_default();
+    let mut ancestry = RESTORE_ANCESTRY.get_row(transaction, &())?.unwrap_or_default();
+    ancestry.add_restore(Counters::load(transaction)?.last_epoch, backup);
+    RESTORE_ANCESTRY.put_row(transaction, &(), &ancestry);
+    Ok(())
+}
+
 /// Ends every session. With the new `key`, no capability or position of the earlier cluster is valid.
 fn reset_clients(transaction: &mut dyn Transaction, key: &CapabilityKey) -> Result<()> {
     CAPABILITY_KEY.put_row(transaction, &(), key);
@@ -129,6 +138,16 @@ impl Restore {
             RESTORED_BACKUPS.put_row(transaction, &(), &backups);
             Ok(())
         })
+    }
+
+    /// If a later restore has abandoned this backup's cluster, returns the backup from which the disks' cluster was restored.
+    pub fn find_superseding_backup(&self, reports: &ServerReports) -> Result<Option<BackupId>, StoreError> {
+        let ancestry = RESTORE_ANCESTRY.get_row(&*self.state.get_view(), &())?.unwrap_or_default();
+        let hints = reports.reports.iter().flat_map(|report| &report.hints);
+        let newest = hints.map(|hints| &hints.ancestry).max_by_key(|ancestry| ancestry.get_last_restore());
+        Ok(newest
+            .filter(|newest| newest.has_abandoned(&ancestry))
+            .and_then(|newest| Some(newest.get_last_restore()?.1)))
     }
 
     /// The access keys of an S3 tier are empty until [`Self::set_tier`].
@@ -195,7 +214,8 @@ impl Restore {
             disks.is_tier_lost = self.is_tier_lost;
             add_revocations(transaction, &settings)?;
             let restorer = FileRestorer::new(transaction, disks, now)?;
-            highest_ids.raise_counters(transaction, skipped_count)?;
+            let skipped_count = highest_ids.raise_counters(transaction, skipped_count)?;
+            extend_ancestry(transaction)?;
             update_counters(transaction, |counters| {
                 counters.last_file.0 =
                     counters.last_file.max(highest_ids.file).0.saturating_add(skipped_count);

@@ -75,6 +75,7 @@ impl Leader {
                 let (file, copy_count) = (request.file, request.copy_count);
                 let commit = self.commit_change(Change::SetCopyCount(request));
                 controller.admit_copy_count(file, copy_count, commit).await?;
+                controller.notify_file_changed(file);
                 encode_response::<SetCopyCount>(())
             }
             Request::VerifyReplica(request) => {

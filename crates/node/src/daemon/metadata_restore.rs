@@ -46,6 +46,8 @@ pub struct UnlistedLosses {
     /// The lost disks may have held all changes of a file.
     pub has_lost_domains: bool,
     pub has_unread_copies: bool,
+    /// The backup's records may outrank the labels of a cluster that was restored later.
+    pub is_backup_abandoned: bool,
 }
 
 /// Returns the addresses of the other replicas. Only one replica may be restored, or there would be two clusters.
@@ -102,8 +104,8 @@ fn create_restore(directory: &Path) -> Result<Restore> {
     Ok(Restore::create(directory)?)
 }
 
-/// Returns the newest complete backup of the cluster.
-async fn find_backup(tier: Arc<dyn Tier>, cluster_id: &str) -> Result<Backup> {
+/// Returns the newest complete backup of the cluster, and whether `tier` is that backup itself.
+async fn find_backup(tier: Arc<dyn Tier>, cluster_id: &str) -> Result<(Backup, bool)> {
     let mut candidates = vec![(None, Backup::new(tier.clone(), String::new()))];
     let archives = Archive::list_archives(&tier).await?;
     for archive in archives.iter().map(|archive| Some(archive.get_id())).chain([None]) {
@@ -113,9 +115,9 @@ async fn find_backup(tier: Arc<dyn Tier>, cluster_id: &str) -> Result<Backup> {
     }
     candidates.sort_by_key(|(id, ..)| std::cmp::Reverse(*id));
     let mut reason = "it has no complete metadata backup".to_owned();
-    for (_, backup) in candidates {
+    for (id, backup) in candidates {
         match backup.read_manifest().await? {
-            Some(manifest) if manifest.cluster_id == cluster_id => return Ok(backup),
+            Some(manifest) if manifest.cluster_id == cluster_id => return Ok((backup, id.is_none())),
             Some(manifest) => {
                 reason = format!(
                     "{} belongs to cluster {:?}, not to {cluster_id:?}",
@@ -171,10 +173,11 @@ pub async fn restore_metadata(
     let mut restore =
         create_restore(directory).with_context(|| format!("cannot restore into {directory:?}"))?;
     let read_backup = async {
-        let backup = find_backup(open_tier(&options.source)?, credential.get_cluster_id()).await?;
-        import_backup(&mut restore, &backup).await
+        let (backup, is_explicit) =
+            find_backup(open_tier(&options.source)?, credential.get_cluster_id()).await?;
+        anyhow::Ok((import_backup(&mut restore, &backup).await?, is_explicit))
     };
-    let backup_addresses =
+    let (backup_addresses, is_explicit) =
         read_backup.await.with_context(|| format!("cannot restore from {}", options.source))?;
     let check_addresses = |last_known: &[SocketAddr]| match options.replicas[..] {
         [] => check_last_known_replicas(address, &other_addresses, last_known),
@@ -190,6 +193,13 @@ pub async fn restore_metadata(
     runtime.spawn(listener.serve(service.clone()));
 
     let (mut restore, reports) = wait_for_inventories(&service).await?;
+    let superseding_backup = restore.find_superseding_backup(&reports)?;
+    if let Some(backup) = superseding_backup.filter(|_| !is_explicit) {
+        bail!(
+            "this backup is from a cluster that a later restore has replaced, and may hide the changes since then; \
+             restore {backup} to keep them, or pass this backup's own path as SOURCE to use it anyway"
+        );
+    }
     reports.list_metadata_addresses().try_for_each(check_addresses)?;
     for (name, disk) in reports.list_unusable_disks() {
         print_diagnostic(format_args!(
@@ -204,5 +214,9 @@ pub async fn restore_metadata(
     let has_lost_domains = block_in_place(|| {
         restore.finish_restore(&runtime, reports, (address, &other_addresses), report_file)
     })?;
-    Ok(UnlistedLosses { has_lost_domains, has_unread_copies })
+    Ok(UnlistedLosses {
+        has_lost_domains,
+        has_unread_copies,
+        is_backup_abandoned: superseding_backup.is_some(),
+    })
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
-use stripefs_archive::{Archive, Manifest, open_tier};
+use stripefs_archive::{Archive, CopyReader, Manifest, open_tier};
 use stripefs_layout::{ArchiveCopyId, FileId};
 use stripefs_metadata::restore::{FoundCopy, Restore};
 use stripefs_protocol::archive::{ArchiveError, TierConfiguration, TierIdentity, TierLocation};
@@ -10,6 +10,17 @@ use stripefs_terminal::output::print_diagnostic;
 use tokio::task::block_in_place;
 
 use super::metadata_restore::{CONCURRENT_READ_COUNT, RestoreOptions};
+
+/// Returns the bytes of data in the first `length` bytes of the copy.
+async fn count_data_bytes(reader: &CopyReader, length: u64) -> Result<u64, ArchiveError> {
+    let (mut offset, mut data_bytes) = (0, 0);
+    while offset < length {
+        let (ranges, end) = reader.map_data(offset..length, usize::MAX).await?;
+        data_bytes += ranges.iter().map(|range| range.end - range.start).sum::<u64>();
+        offset = end;
+    }
+    Ok(data_bytes)
+}
 
 /// Returns the copy and its file, or `None` if its upload has not finished.
 async fn describe_copy(
@@ -21,9 +32,15 @@ async fn describe_copy(
         Ok(reader) => {
             let Manifest { copy, description, label, chunks } = reader.get_manifest().clone();
             let run_bytes = chunks.iter().map(|run| {
-                run.count * u64::from(run.table.map_or(copy.chunk_size, |table| table.data_length))
+                let chunk_bytes = run.table.map_or(copy.chunk_size, |table| table.data_length);
+                (run.count * u64::from(chunk_bytes))
+                    .min(copy.size.saturating_sub(run.first * u64::from(copy.chunk_size)))
             });
-            let (file, data_bytes) = (description.file, run_bytes.sum::<u64>().min(copy.size));
+            let (file, mut data_bytes) = (description.file, run_bytes.sum::<u64>().min(copy.size));
+            if let Some(label) = label.as_ref().filter(|label| label.valid_length < copy.size) {
+                // An unreadable chunk must not prevent the restore, and the total is an upper bound.
+                data_bytes = count_data_bytes(&reader, label.valid_length).await.unwrap_or(data_bytes);
+            }
             return Ok(Some((
                 Some(file),
                 FoundCopy { id, manifest: Some((copy, description)), label, data_bytes },

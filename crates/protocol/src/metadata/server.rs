@@ -11,7 +11,7 @@ use super::{
     ReportNode,
 };
 use crate::archive::TierConfiguration;
-use crate::inventory::{MembershipSummary, ReportInventory};
+use crate::inventory::{MembershipSummary, ReportInventory, RestoreAncestry};
 use crate::object::{ObjectIdentity, ReplicaLocation};
 use crate::verification::{CodewordCheck, ScrubCodewords};
 use crate::{CapabilityKey, define_requests};
@@ -91,6 +91,7 @@ pub struct Registration {
     pub targets: Vec<TargetRegistration>,
     pub capability_key: CapabilityKey,
     pub position: Option<MetadataPosition>,
+    pub ancestry: RestoreAncestry,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

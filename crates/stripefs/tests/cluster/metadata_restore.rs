@@ -137,6 +137,16 @@ impl TestCluster {
     }
 }
 
+/// Waits until the label of `server`'s disk has been written `count` more times, each after a heartbeat.
+fn wait_for_labels(cluster: &TestCluster, server: usize, count: usize) {
+    let path = cluster.get_data_directory(NodeName::for_storage(server)).join("0/label");
+    for index in 0..count {
+        let label = fs::read(&path).unwrap();
+        fs::create_dir(cluster.get_path(0, format!("change-{server}-{index}"))).unwrap();
+        wait_until("the disk's label is written", || fs::read(&path).unwrap() != label);
+    }
+}
+
 /// Returns the complete backups below `directory`, the oldest first.
 fn list_backups(directory: &Path) -> Vec<PathBuf> {
     if directory.join("backup-manifest").exists() {

@@ -3,6 +3,8 @@
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use stripefs_protocol::backup::BackupId;
+use stripefs_protocol::inventory::{MembershipSummary, ServerContent};
 use stripefs_protocol::metadata::DiskLabel;
 
 use super::*;
@@ -54,4 +56,26 @@ fn the_label_survives_a_restart_and_one_corrupt_block() {
     assert_eq!(open_store().get_label(), label);
     file.write_all_at(b"corrupt", 4196).unwrap();
     assert_eq!(open_store().get_label(), DiskLabel::default());
+}
+
+#[test]
+fn a_label_with_the_longest_lists_fits_in_its_block() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = DiskStore::open(directory.path(), SMALL_CAPACITY).unwrap();
+    // A label has at most 32 incarnations. The others take more bytes than its optional fields of fixed size.
+    let mut label = DiskLabel { incarnations: vec![u64::MAX; 64], ..DiskLabel::default() };
+    (0..100).for_each(|_| {
+        label.restore_hints.ancestry.add_restore(stripefs_layout::Epoch(u64::MAX), BackupId(u64::MAX))
+    });
+    for server_count in [1, 500, 1500, MembershipSummary::MAX_SERVER_COUNT] {
+        let mut summary = MembershipSummary {
+            servers: vec![ServerContent::Lost; server_count],
+            domains: vec![server_count as u16; server_count],
+            rebuilt_targets: vec![u8::MAX; 4096],
+            ..MembershipSummary::default()
+        };
+        summary.truncate_lists();
+        label.restore_hints.membership = Some(summary);
+        store.write_label(label.clone()).unwrap();
+    }
 }

@@ -203,6 +203,11 @@ impl RestoreArguments {
                 "stripefs: not all archive copies were read; a file that was released to one is listed as deleted",
             );
         }
+        if losses.is_backup_abandoned {
+            print_diagnostic(
+                "stripefs: a later restore had replaced this backup's cluster; a file may lack the changes since then and not be listed",
+            );
+        }
         if losses.has_lost_domains {
             print_diagnostic(
                 "stripefs: several failure domains are lost; a file whose new data was only there is not listed",
@@ -224,7 +229,7 @@ impl RestoreArguments {
                 join_items(states, "")
             ))?;
         }
-        has_lost_data |= losses.has_lost_domains || losses.has_unread_copies;
+        has_lost_data |= losses.has_lost_domains || losses.has_unread_copies || losses.is_backup_abandoned;
         if has_lost_data { Err(ExitStatus(EXIT_INCOMPLETE).into()) } else { Ok(()) }
     }
 }

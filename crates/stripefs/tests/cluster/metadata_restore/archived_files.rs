@@ -82,6 +82,55 @@ fn a_released_file_keeps_its_striping_truncate_and_owner() {
 }
 
 #[test]
+fn a_released_file_keeps_its_new_copy_count() {
+    let (cluster, mut model) = (&TestCluster::start(3, 1), Model::default());
+    let cases = [("extended", 2, 3), ("split", 3, 2), ("emptied", 2, 3)];
+    for (name, old_count, _) in cases {
+        model.create_file(cluster, name, &format!("-c 1 -N {old_count}"), KIB);
+    }
+    cluster.release_files("mnt/0/extended mnt/0/split mnt/0/emptied");
+    cluster.wait_for_deletions();
+    model.set_length(cluster, "emptied", 0);
+    wait_until("the manifest has the truncate", || read_update(cluster, "emptied")["label"]["size"] == 0);
+    cluster.run_command("metadata backup backups");
+    cluster.run_command("mirror extend mnt/0/extended");
+    cluster.run_command("mirror split mnt/0/split");
+    cluster.run_command("migrate -c 2 -N 3 mnt/0/emptied");
+    wait_until("the manifests have the copy counts", || {
+        cases
+            .iter()
+            .all(|(name, _, count)| read_update(cluster, name)["label"]["striping"]["copy_count"] == *count)
+    });
+    model.verify_files(cluster, &cluster.restore_metadata("backups", 0..3, 0));
+    for (name, _, expected_count) in cases {
+        model.write_range(cluster, name, 0, 1);
+        cluster.run_command("wait");
+        assert_eq!(cluster.list_object_servers(name)[0].len(), expected_count, "{name}");
+    }
+}
+
+#[test]
+fn the_holes_of_a_released_file_are_not_charged() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    model.create_file(cluster, "file", "-c 1", MIB);
+    model.write_range(cluster, "file", 8 * MIB, 4 * MIB);
+    // Its last chunk is short, and has no hole.
+    model.create_file(cluster, "tail", "-c 1", 0);
+    model.set_length(cluster, "tail", 0);
+    model.write_range(cluster, "tail", 16 * MIB, MIB);
+    cluster.run_command("metadata backup backups");
+    cluster.release_files("mnt/0/file mnt/0/tail");
+    cluster.wait_for_deletions();
+    model.set_length(cluster, "file", 6 * MIB);
+    wait_until("the manifest has the truncate", || read_update(cluster, "file")["label"]["size"] == 6 * MIB);
+    let report = cluster.restore_metadata("backups", 0..2, 0);
+    let get_stored_bytes = |name| fs::metadata(cluster.get_path(0, name)).unwrap().blocks() as usize * 512;
+    assert_eq!(["file", "tail"].map(get_stored_bytes), [MIB, MIB]);
+    assert_eq!(cluster.query_json("status")["data"]["object_count"], 0, "both files are still released");
+    model.verify_files(cluster, &report);
+}
+
+#[test]
 fn a_file_stays_empty_after_its_restripe_and_a_changed_one_loses_its_set_id_bits() {
     let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
     for name in ["archived", "plain"] {

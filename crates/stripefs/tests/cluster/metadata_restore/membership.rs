@@ -2,16 +2,6 @@
 
 use super::*;
 
-/// Waits until the label of `server`'s disk has been written `count` more times, each after a heartbeat.
-fn wait_for_labels(cluster: &TestCluster, server: usize, count: usize) {
-    let path = cluster.get_data_directory(NodeName::for_storage(server)).join("0/label");
-    for index in 0..count {
-        let label = fs::read(&path).unwrap();
-        fs::create_dir(cluster.get_path(0, format!("change-{server}-{index}"))).unwrap();
-        wait_until("the disk's label is written", || fs::read(&path).unwrap() != label);
-    }
-}
-
 #[test]
 fn servers_that_joined_after_the_backup_are_awaited_and_keep_their_ids() {
     let cluster = &TestCluster::start(2, 1);
@@ -94,4 +84,49 @@ fn a_configuration_with_a_retired_replica_is_refused() {
     cluster.run_command(&format!("metadata restore backups --replicas {}", configured[..2].join(",")));
     cluster.start().unwrap();
     cluster.run_command("wait");
+}
+
+#[test]
+fn lost_servers_that_no_longer_share_a_failure_domain_count_as_two() {
+    let cluster = &TestCluster::create(&ClusterOptions { server_count: 4, ..ClusterOptions::default() });
+    let set_failure_domain = |name: &str| {
+        let directory = cluster.get_node_directory(NodeName::for_storage(0));
+        let mut configuration = Configuration::read(&directory).unwrap();
+        configuration.server.failure_domain = Some(name.into());
+        configuration.save(&directory).unwrap();
+    };
+    set_failure_domain("storage-1");
+    cluster.start().unwrap();
+    let mut model = Model::default();
+    model.create_file(cluster, "file", "-c 1 -o 2,3", KIB);
+    cluster.run_command("metadata backup backups");
+    cluster.run_command("cluster stop storage-0");
+    set_failure_domain("storage-0");
+    cluster.run_command("cluster start storage-0");
+    cluster.run_command("migrate -o 0,1 mnt/0/file");
+    wait_until("the sources are deleted", || {
+        cluster.query_json("status")["data"]["retired_replica_count"] == 0
+    });
+    wait_for_labels(cluster, 2, 3);
+    let report = cluster.restore_metadata("backups --lost storage-[0-1]", 2..4, 3);
+    assert_eq!(model.find_entry(&report, "file")["state"], "damaged");
+}
+
+#[test]
+fn absent_disks_whose_data_was_rebuilt_are_no_loss() {
+    let mut options = ClusterOptions { server_count: 2, ..ClusterOptions::default() };
+    options.server.target_count = 2;
+    let (cluster, mut model) = (&TestCluster::create(&options), Model::default());
+    cluster.start().unwrap();
+    model.create_file(cluster, "file", "-c 2 -S 256K", MIB);
+    for server in (0..2).map(NodeName::for_storage) {
+        cluster.run_command(&format!("cluster stop {server}"));
+        fs::write(cluster.get_data_directory(server).join("1/stripefs-target"), "corrupt").unwrap();
+        cluster.run_command(&format!("cluster start {server}"));
+        cluster.run_command("wait");
+    }
+    cluster.run_command("metadata backup backups");
+    cluster.release_files("mnt/0/file");
+    wait_for_labels(cluster, 0, 3);
+    model.verify_files(cluster, &cluster.restore_metadata("backups --lost storage-[0-1]", 0..2, 0));
 }

@@ -37,3 +37,43 @@ fn a_later_backup_keeps_lost_data_unreadable_and_refuses_the_servers_that_have_i
     let refusal = cluster.run_failing_command("metadata restore backups");
     assert_contains(&refusal, &format!("restore {}", first_backup.file_name().unwrap().display()));
 }
+
+#[test]
+fn the_backup_of_an_abandoned_restore_is_used_only_by_its_own_path() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    cluster.run_command("metadata backup backups");
+    cluster.restore_metadata("backups", 0..2, 0);
+    model.create_file(cluster, "named", "-c 1", KIB);
+    cluster.run_command("metadata backup backups");
+    let [first, abandoned] = list_backups(&cluster.get_directory().join("backups")).try_into().unwrap();
+    cluster.restore_metadata(first.to_str().unwrap(), 0..2, 0);
+    model.create_file(cluster, "new", "-c 1", KIB);
+    wait_for_labels(cluster, 0, 1);
+
+    cluster.prepare_restore(0..2);
+    let refusal = cluster.run_failing_command("metadata restore backups");
+    assert_contains(&refusal, &format!("restore {}", first.file_name().unwrap().display()));
+    model.verify_files(cluster, &cluster.restore_metadata(abandoned.to_str().unwrap(), 0..2, 3));
+    // The cluster now descends from that backup.
+    wait_for_labels(cluster, 0, 1);
+    model.verify_files(cluster, &cluster.restore_metadata("backups", 0..2, 0));
+}
+
+#[test]
+fn a_damaged_file_gets_its_exact_size_when_its_servers_return() {
+    let (cluster, mut model) = (&TestCluster::start(4, 1), Model::default());
+    // Three objects use every pair of the three servers, so the loss of two servers takes exactly one.
+    model.create_file(cluster, "file", "-c 3 -S 1M -o 1-3", KIB);
+    let lost_servers = cluster.list_object_servers("file").remove(1);
+    let names = Vec::from_iter(lost_servers.iter().map(|server| format!("storage-{server}"))).join(",");
+    cluster.run_command("metadata backup backups");
+    for _ in 0..2 {
+        let servers = (0..4).filter(|server| !lost_servers.contains(&(*server as u64)));
+        let report = cluster.restore_metadata(&format!("backups --lost {names}"), servers, 3);
+        let file = File::open(model.get_path(cluster, &report, "file")).unwrap();
+        assert_eq!(file.metadata().unwrap().len(), MIB as u64 + 1);
+        // The first object stores its new label before it serves a read.
+        file.read_exact_at(&mut [0], 0).unwrap();
+    }
+    model.verify_files(cluster, &cluster.restore_metadata("backups", 0..4, 0));
+}
