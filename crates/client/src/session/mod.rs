@@ -16,7 +16,7 @@ use stripefs_flow::Rounds;
 use stripefs_layout::{BootTime, SessionId};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{CloseSession, MetadataError, OpenSession, QuotaRevision, RenewSession};
-use stripefs_protocol::timing::{SESSION_TIMEOUT, UNREACHABLE_TIMEOUT};
+use stripefs_protocol::timing::{SESSION_POLL_INTERVAL, SESSION_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::Lane;
 use tokio::sync::Notify;
 
@@ -201,7 +201,16 @@ impl Context {
                 if self.sessions.layout_locks.lock().is_empty()
                     || successor.is_some_and(|session| session.has_asserted_locks.load(Ordering::SeqCst))
                 {
-                    return drop(self.send_close(&session).await);
+                    match self.send_close(&session).await {
+                        // Only this task remains once the user has dropped every handle.
+                        Err(error) if error.is_retryable() && Arc::strong_count(&self) > 1 => {
+                            self.runtime.sleep(SESSION_POLL_INTERVAL).await;
+                        }
+                        Err(error) => {
+                            return tracing::warn!(session = %session.id, %error, "cannot close the expired session, whose open files are kept for a day");
+                        }
+                        Ok(()) => return,
+                    }
                 }
                 self.runtime.sleep(RENEWAL_DELAY).await;
             }

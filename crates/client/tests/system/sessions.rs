@@ -324,3 +324,27 @@ async fn only_a_lost_exclusive_lock_of_its_own_user_fails_a_truncate_by_path() {
     let changes = AttributeChanges { size: Some(1), ..Default::default() };
     assert_eq!(client.set_attributes(ROOT, file, changes, false).await.unwrap().size, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_close_of_an_expired_session_is_repeated() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Timeout);
+    let (other, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 3).await;
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    link.set_interceptor(refuse_metadata);
+    other.remove_path(ROOT, "/file").await.unwrap();
+    sleep_seconds(60).await;
+    link.set_interceptor(|request| match request {
+        Request::Metadata(MetadataRequest::Session(SessionRequest::CloseSession(_))) => Fault::Refuse,
+        _ => Fault::None,
+    });
+    sleep_seconds(30).await;
+    file.close().await.unwrap();
+    sleep_seconds(15).await;
+    assert_eq!(other.get_attributes(file.get_id()).await.unwrap().size, 10);
+
+    link.clear_interceptor();
+    sleep_seconds(15).await;
+    assert_eq!(other.get_attributes(file.get_id()).await, Err(FileError::StaleHandle.into()));
+}
