@@ -64,7 +64,7 @@ pub fn create_file(
     striping: &Striping,
     now: Timestamp,
 ) -> Result<(), UpdateError> {
-    check_striping(transaction, striping)?;
+    striping.validate()?;
     FILES.put_row(transaction, &file, &FileRecord::new(striping, now));
     Ok(())
 }

@@ -93,6 +93,7 @@ fn build_content(request: &Create, parent: &Inode) -> Result<Content> {
 pub(crate) fn create_file(
     transaction: &mut dyn Transaction,
     request: &Create,
+    schema_version: u8,
     now: Timestamp,
 ) -> Result<Attributes> {
     let Create { user, name, .. } = request;
@@ -111,7 +112,12 @@ pub(crate) fn create_file(
         inherit_permissions(transaction, &parent, &mut inode, request.mode.get_umask())?;
     }
     if let NewFile::Regular { striping } = &request.new_file {
+        // The pool of a directory's default may have lost its servers since. The commands of earlier versions refused that.
+        let checks_placement = striping.is_some() || schema_version < 4;
         let striping = striping.clone().or_else(|| parent.get_default_striping()).unwrap_or_default();
+        if checks_placement {
+            stripefs_controller_state::check_striping(transaction, &striping)?;
+        }
         stripefs_controller_state::create_file(transaction, inode.file, &striping, now)?;
     }
     insert_entry(transaction, parent.file, name, &mut inode, now)?;

@@ -248,7 +248,7 @@ fn apply_change(
     match change {
         Change::BeginTerm { root, new_key } => encode_response(begin_term(transaction, root, new_key, now)),
         Change::Create(request) => {
-            let attributes = namespace::create_file(transaction, &request, now)?;
+            let attributes = namespace::create_file(transaction, &request, version, now)?;
             if let Some((session, _)) = request.open.filter(|_| version >= 4) {
                 let update = open_files::OpenFileUpdate { session, file: attributes.file, is_open: true };
                 open_files::update_open_files(transaction, &[update])?;

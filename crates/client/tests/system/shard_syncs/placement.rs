@@ -103,6 +103,22 @@ async fn a_file_fails_over_and_is_rebuilt_after_its_pool_was_renamed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_file_inherits_a_renamed_pool_but_cannot_request_it() {
+    let mut setup = start_pools(3, 0, 0).await;
+    let striping = Some(Striping { placement: select_pool("old"), ..Striping::default() });
+    setup.client.set_striping(ROOT, FileId::ROOT, striping.clone()).await.unwrap();
+    for index in 0..3 {
+        let disk = setup.cluster.disks[index].take_snapshot();
+        setup.cluster.restart_server_with(index, disk, |_, options| options.pool = Some("new".into())).await;
+    }
+    let options = OpenOptions { striping, ..OpenOptions::for_creating(0o644) };
+    assert!(setup.client.open_path(ROOT, "/file", &options).await.is_err());
+    let file = setup.client.open_path(ROOT, "/file", &OpenOptions::for_creating(0o644)).await.unwrap();
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    assert_eq!(read_runs(&file).await, [(1, UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn every_shard_finds_a_destination_in_a_pool_that_shares_failure_domains() {
     let setup = start_pools(6, 6, 3).await;
     for index in 0..8 {
