@@ -1,4 +1,4 @@
-# `local_metadata_add_returns_before_nodes_record_address` (open)
+# `local_metadata_add_returns_before_nodes_record_address`
 
 **Found by.** An independent tester (a model).
 
@@ -14,6 +14,8 @@ The commands must fit between two of the nodes' polls, which are 5 s apart, so o
 
 **Elsewhere** (from the source). That wait is only a sleep, so it does not cover a node that is paused or cut off meanwhile.
 
-**Fix.** Not fixed.
+**Fix.** The command also waits in a local cluster. A node that is paused or cut off during that wait is still not covered.
 
-**Test.** None yet.
+**Test.** `metadata_replica_is_replaced_online` checks that the command outlasts the nodes' poll interval.
+
+**Cost.** A local `metadata add` takes as long as any other.

@@ -125,7 +125,10 @@ fn metadata_replica_is_replaced_online() {
     cluster.run_command("cluster kill meta-0");
     wait_until("the replica is reported", || cluster.list_health_codes() == ["METADATA_REPLICA_DOWN"]);
     cluster.run_command("metadata remove meta-0");
+    let start_time = std::time::Instant::now();
     cluster.run_command("metadata add");
+    let poll_interval = stripefs_protocol::timing::MEMBERSHIP_POLL_INTERVAL;
+    assert!(start_time.elapsed() > poll_interval, "the nodes may not have polled the new address");
     let status = cluster.query_json("status");
     let mut addresses: Vec<_> = list_items(&status["metadata_replicas"])
         .map(|replica| replica["address"].as_str().unwrap())

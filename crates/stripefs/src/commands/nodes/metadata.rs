@@ -62,7 +62,6 @@ async fn record_addresses(selector: &ClusterSelector, administration: &Administr
 async fn add_replica(selector: &ClusterSelector, address: Option<String>) -> Result<()> {
     let administration = selector.connect_administration().await?;
     administration.get_status().await?;
-    let is_local = address.is_none();
     let address = match address {
         Some(address) => address,
         None => {
@@ -73,10 +72,8 @@ async fn add_replica(selector: &ClusterSelector, address: Option<String>) -> Res
     let change = ChangeMetadataMembership::Add { address: resolve_address(&address)? };
     retry_query(async || administration.call(change.clone()).await).await?;
     record_addresses(selector, &administration).await?;
-    if !is_local {
-        // Afterwards every running node knows the new replica, so any of the others may be removed.
-        tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL + SILENCE_TIMEOUT).await;
-    }
+    // Afterwards every running node knows the new replica, so any of the others may be removed.
+    tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL + SILENCE_TIMEOUT).await;
     print_line(format_args!("added the metadata replica at {address}"))
 }
 
