@@ -1,6 +1,6 @@
 # A metadata leader with almost no CPU time stalls calls
 
-**Not fixed.** No fix was tried.
+**Not fixed.** A draft transferred the leadership after three late timers with under 10% of CPU time. It was dropped unmeasured, because those thresholds also hold when all replicas share one overloaded machine.
 
 **Found by.** An independent tester (a model).
 

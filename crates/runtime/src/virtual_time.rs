@@ -14,6 +14,7 @@ use crate::Environment;
 pub struct VirtualEnvironment {
     start: Instant,
     skipped_seconds: AtomicU64,
+    wall_offset_seconds: AtomicU64,
     random_state: AtomicU64,
     blocking_delay_milliseconds: AtomicU64,
 }
@@ -23,6 +24,7 @@ impl VirtualEnvironment {
         Arc::new(Self {
             start: Instant::now(),
             skipped_seconds: 0.into(),
+            wall_offset_seconds: 0.into(),
             random_state: 1.into(),
             blocking_delay_milliseconds: 0.into(),
         })
@@ -31,6 +33,11 @@ impl VirtualEnvironment {
     /// Delays the start of all later blocking work, as a busy thread pool does.
     pub fn set_blocking_delay(&self, delay: Duration) {
         self.blocking_delay_milliseconds.store(delay.as_millis() as u64, Relaxed);
+    }
+
+    /// Steps the wall clock so that it is `seconds` ahead.
+    pub fn set_wall_offset(&self, seconds: u64) {
+        self.wall_offset_seconds.store(seconds, Relaxed);
     }
 
     /// Advances the boot clock without running any task, as a stopped process sees it.
@@ -45,7 +52,8 @@ impl Environment for VirtualEnvironment {
     }
 
     fn get_wall_time(&self) -> Timestamp {
-        (SystemTime::UNIX_EPOCH + self.start.elapsed()).into()
+        let offset = Duration::from_secs(self.wall_offset_seconds.load(Relaxed));
+        (SystemTime::UNIX_EPOCH + offset + self.start.elapsed()).into()
     }
 
     fn get_random(&self) -> u64 {

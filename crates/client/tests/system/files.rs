@@ -243,3 +243,26 @@ async fn a_write_replaces_a_modification_time_in_the_future() {
     sleep_seconds(120).await;
     assert_eq!(client.get_attributes(file.get_id()).await.unwrap().modification_time, write_time);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_replaces_the_time_of_a_sealed_file_after_the_clock_steps_back() {
+    let cluster = Cluster::start().await;
+    cluster.environment.set_wall_offset(3600);
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 3).await;
+    file.write_at(0, create_data(1, 2 * UNIT)).await.unwrap();
+    let future_time = file.get_attributes().await.unwrap().modification_time;
+    file.close().await.unwrap();
+    cluster.environment.set_wall_offset(0);
+    // The file is sealed meanwhile.
+    sleep_seconds(120).await;
+
+    let file = open_striped(&client, 3).await;
+    assert_eq!(file.get_attributes().await.unwrap().modification_time, future_time);
+    file.write_at(0, create_data(2, 1)).await.unwrap();
+    let write_time = file.get_attributes().await.unwrap().modification_time;
+    assert!((120..130).contains(&write_time.seconds), "{write_time:?}");
+    file.close().await.unwrap();
+    sleep_seconds(120).await;
+    assert_eq!(client.get_attributes(file.get_id()).await.unwrap().modification_time, write_time);
+}

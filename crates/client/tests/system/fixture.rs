@@ -180,6 +180,7 @@ impl Service for BlockedPort {
 }
 
 pub struct Cluster {
+    pub environment: Arc<VirtualEnvironment>,
     runtime: Runtime,
     services: Services,
     pub consensus: Arc<MemoryCluster>,
@@ -206,10 +207,12 @@ impl Cluster {
         mut options: MetadataOptions,
         configure: impl Fn(u8, &mut StorageOptions),
     ) -> Self {
-        let runtime = Runtime::new(VirtualEnvironment::new());
+        let environment = VirtualEnvironment::new();
+        let runtime = Runtime::new(environment.clone());
         let (disks, change_durations) =
             (1..=server_count).map(|host| start_disk(MemoryStore::new(host.into()))).unzip();
         let mut cluster = Self {
+            environment,
             runtime: runtime.clone(),
             services: Services::default(),
             consensus: MemoryCluster::new(Arc::new(MetadataStateMachine), &[get_address(METADATA_HOST)]),

@@ -66,6 +66,8 @@ pub enum FileChange {
     },
     /// Makes the write sets that this command has created read-only, if they are too small for this `min_copies`.
     LimitNewWriteSets(u8),
+    /// Follows the `PrepareWrite` of a sealed file, whose record has the modification time. The objects forget theirs.
+    ClearWriteTimes,
 }
 
 pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Result<(), UpdateError> {
@@ -89,6 +91,7 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
                     }
                 }
             }
+            FileChange::ClearWriteTimes => update.record.add_pending_change(None, true),
             FileChange::KeepTotals => {
                 check_condition(update.record.get_clean_copy().is_some(), "the file may have been written")?;
                 update.record.seal_state = SealState::Sealed;

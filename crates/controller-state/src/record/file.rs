@@ -149,13 +149,7 @@ impl FileRecord {
         self.generation = self.generation.get_next();
         self.barrier_generation = self.generation;
         if truncate_offset.is_some() || clears_modification_time {
-            let generation = self.generation;
-            self.pending_changes.push(GenerationChange {
-                generation,
-                truncate_offset,
-                clears_modification_time,
-                backing_length: None,
-            });
+            self.add_pending_change(truncate_offset, clears_modification_time);
         }
         if let Some((backing, offset)) = self.backing.as_mut().zip(truncate_offset) {
             backing.length = backing.length.min(offset);
@@ -163,6 +157,21 @@ impl FileRecord {
         if self.seal_state == SealState::Sealed {
             self.seal_state = SealState::Sealing;
         }
+    }
+
+    /// Gives an effect to the generation that the running command has started without one.
+    pub(crate) fn add_pending_change(
+        &mut self,
+        truncate_offset: Option<u64>,
+        clears_modification_time: bool,
+    ) {
+        let generation = self.generation;
+        self.pending_changes.push(GenerationChange {
+            generation,
+            truncate_offset,
+            clears_modification_time,
+            backing_length: None,
+        });
     }
 
     pub fn confirm_generation(&mut self, generation: Generation) {

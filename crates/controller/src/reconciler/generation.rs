@@ -211,5 +211,14 @@ fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<Vec<FileC
             format!("object {} has replicas in fewer than {min_copies} available failure domains", object.id);
         return Err(MetadataError::Unavailable(reason));
     }
-    allocation::plan_write(step.cluster, record, ranges, min_copies, seed)
+    let mut changes = allocation::plan_write(step.cluster, record, ranges, min_copies, seed)?;
+    // The latest of the objects' times wins, so one from before a step back of the clock would hide the next writes.
+    if record.seal_state == SealState::Sealed
+        && !record.objects.is_empty()
+        && record.modification_time > step.controller.runtime.get_wall_time()
+        && changes.iter().any(|change| matches!(change, FileChange::PrepareWrite { .. }))
+    {
+        changes.push(FileChange::ClearWriteTimes);
+    }
+    Ok(changes)
 }
