@@ -1,4 +1,4 @@
-# `upgrade_keeps_stale_manifests` (open)
+# `upgrade_keeps_stale_manifests`
 
 **Found by.** An independent tester (a model).
 
@@ -17,6 +17,10 @@ the files that already have a copy.
 
 Elsewhere: the correction of `st_blocks` (`measure_truncated_backing`) depends on the same queue.
 
-**Fix.** Not fixed.
+**Fix.** `Enable` starts a scan of the existing copies, whose cursor is in the replicated state. The leader queues 1,024 files before each
+pass over the queue. It omits a file that a metadata restore has reported as outdated or damaged, as that restore does.
 
-**Test.** None yet.
+**Test.** `data_directory_of_every_release_opens_with_all_its_bytes_and_converts_online` waits for an update of each old manifest. After a
+truncate and `chmod` by 7b16ad1's binary and an upgrade, the file was extracted with 1 MiB and mode 600.
+
+**Cost.** One small object for each existing copy, once. Until its turn, a copy keeps the old values.

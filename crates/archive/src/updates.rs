@@ -3,6 +3,8 @@
 //! A manifest is never overwritten, because the copy is useless without it. Each update is an object of its own,
 //! and its fields have versions, so a delayed or failed write undoes nothing.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use stripefs_layout::ArchiveCopyId;
 use stripefs_protocol::archive::{ArchiveError, ManifestUpdate};
 use stripefs_protocol::compute_checksum;
@@ -13,6 +15,7 @@ use crate::{Archive, CopyReader, Result};
 /// A tier deletes only directories, so each update has one.
 const OBJECT_NAME: &str = "update";
 const MAX_LISTING_COUNT: usize = 3;
+const MAX_WRITE_COUNT: usize = 3;
 
 fn merge_updates(first: ManifestUpdate, second: ManifestUpdate) -> ManifestUpdate {
     let is_ordered = (first.version, first.change_time) <= (second.version, second.change_time);
@@ -34,64 +37,98 @@ impl Archive {
         format!("{}/updates", self.get_directory(copy))
     }
 
-    /// Returns `None` if the update is missing or unreadable, as after a write that failed.
-    async fn read_update(&self, directory: &str) -> Result<Option<ManifestUpdate>> {
+    async fn read_update(&self, directory: &str) -> Result<ManifestUpdate> {
         let key = format!("{directory}/{OBJECT_NAME}");
-        match self.read_object(&key, None, |data| decode_document(&key, data)).await {
-            Err(error @ ArchiveError::Unavailable(_)) => Err(error),
-            result => Ok(result.ok()),
-        }
+        self.read_object(&key, None, |data| decode_document(&key, data)).await
     }
 
-    /// Returns the readable updates of `copy`, each with its directory.
-    async fn list_updates(&self, copy: ArchiveCopyId) -> Result<Vec<(String, ManifestUpdate)>> {
-        let (parent, mut updates) = (self.get_update_directory(copy), Vec::new());
-        // An update that has vanished since the listing was merged into a new one.
+    /// Overwrites a corrupt write at once, because the caller's next attempt can have another directory.
+    async fn write_update(&self, directory: &str, update: &ManifestUpdate) -> Result<()> {
+        let key = format!("{directory}/{OBJECT_NAME}");
+        for _ in 0..MAX_WRITE_COUNT {
+            self.check_presence().await?;
+            self.tier.write_object(&key, encode_document(&key, update)).await?;
+            match self.read_update(directory).await {
+                Ok(stored) if stored == *update => return Ok(()),
+                Err(error @ ArchiveError::Unavailable(_)) => return Err(error),
+                _ => {}
+            }
+        }
+        Err(ArchiveError::Unavailable(format!("it does not return what was written to {key}")))
+    }
+
+    /// Returns the updates of `copy` by directory. An unreadable one has its error.
+    async fn list_updates(&self, copy: ArchiveCopyId) -> Result<BTreeMap<String, Result<ManifestUpdate>>> {
+        let (parent, mut updates) = (self.get_update_directory(copy), BTreeMap::new());
+        let mut empty_directories = BTreeSet::new();
         for _ in 0..MAX_LISTING_COUNT {
-            let entries = self.tier.list_directory(&parent).await?;
-            let expected_count = updates.len() + entries.len();
-            for (name, _) in entries {
+            let mut is_complete = true;
+            for (name, size) in self.tier.list_directory(&parent).await? {
+                if size.is_some() {
+                    continue;
+                }
                 let directory = format!("{parent}/{name}");
-                updates.extend(self.read_update(&directory).await?.map(|update| (directory, update)));
+                match self.read_update(&directory).await {
+                    Err(error @ ArchiveError::Unavailable(_)) => return Err(error),
+                    // It was merged into a new one, or, if it is listed again, its write has not finished.
+                    Err(ArchiveError::Missing { .. }) => is_complete &= !empty_directories.insert(directory),
+                    result => _ = updates.insert(directory, result),
+                }
             }
-            if updates.len() == expected_count {
-                break;
+            if is_complete {
+                return Ok(updates);
             }
+        }
+        if updates.is_empty() {
+            return Err(ArchiveError::Unavailable(format!(
+                "{parent} has changed during each attempt to read it"
+            )));
         }
         Ok(updates)
     }
 
-    /// Like [`Self::open_copy`], but the manifest describes the file as it is now.
-    pub async fn open_updated_copy(&self, copy: ArchiveCopyId) -> Result<CopyReader> {
+    /// Also returns the error of an unreadable update.
+    pub async fn open_copy_with_readable_updates(
+        &self,
+        copy: ArchiveCopyId,
+    ) -> Result<(CopyReader, Option<ArchiveError>)> {
         let mut manifest = self.open_copy(copy).await?.get_manifest().clone();
-        let updates = self.list_updates(copy).await?.into_iter().map(|(_, update)| update);
-        if let Some(update) = updates.reduce(merge_updates) {
+        let updates = self.list_updates(copy).await?;
+        if let Some(update) = updates.values().flatten().cloned().reduce(merge_updates) {
             manifest.apply_update(update);
         }
-        Ok(CopyReader::new(self.clone(), manifest))
+        Ok((CopyReader::new(self.clone(), manifest), updates.into_values().find_map(Result::err)))
+    }
+
+    /// Like [`Self::open_copy`], but the manifest describes the file as it is now.
+    pub async fn open_updated_copy(&self, copy: ArchiveCopyId) -> Result<CopyReader> {
+        match self.open_copy_with_readable_updates(copy).await? {
+            (reader, None) => Ok(reader),
+            (_, Some(error)) => Err(error),
+        }
     }
 
     /// Replaces the earlier updates, once their merge with `update` has been read back.
     pub async fn update_manifest(&self, copy: ArchiveCopyId, update: ManifestUpdate) -> Result<()> {
-        let (old_directories, updates): (Vec<_>, Vec<_>) = self.list_updates(copy).await?.into_iter().unzip();
+        let mut replaced = self.list_updates(copy).await?;
+        // An unreadable update shows that fields are lost, so only an update with all fields replaces it.
+        replaced
+            .retain(|_, earlier| earlier.is_ok() || (update.archived_as.is_some() && update.label.is_some()));
+        let updates = Vec::from_iter(replaced.values().flatten().cloned());
         let merged = updates.iter().fold(update, |merged, earlier| merge_updates(earlier.clone(), merged));
         let (version, path_version) = (merged.version, merged.path_version);
-        if updates
-            .into_iter()
-            .reduce(merge_updates)
-            .is_some_and(|stored| ManifestUpdate { version, path_version, ..stored } == merged)
+        if replaced.values().all(Result::is_ok)
+            && updates
+                .into_iter()
+                .reduce(merge_updates)
+                .is_some_and(|stored| ManifestUpdate { version, path_version, ..stored } == merged)
         {
             return Ok(());
         }
         let name = compute_checksum(&encode_document("", &merged));
         let directory = format!("{}/{name:08x}", self.get_update_directory(copy));
-        let key = format!("{directory}/{OBJECT_NAME}");
-        self.check_presence().await?;
-        self.tier.write_object(&key, encode_document(&key, &merged)).await?;
-        if self.read_update(&directory).await? != Some(merged) {
-            return Err(ArchiveError::Unavailable(format!("it does not return what was written to {key}")));
-        }
-        for old_directory in old_directories {
+        self.write_update(&directory, &merged).await?;
+        for old_directory in replaced.into_keys() {
             if old_directory != directory {
                 self.tier.delete_directory(&old_directory).await?;
             }

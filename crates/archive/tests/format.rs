@@ -6,9 +6,9 @@ use std::{fs, iter};
 
 use bytes::Bytes;
 use stripefs_archive::{Archive, Manifest, get_chunk_range, open_tier};
-use stripefs_layout::{ArchiveCopyId, KIB, MAX_FILE_SIZE, Timestamp};
+use stripefs_layout::{ArchiveCopyId, Generation, KIB, MAX_FILE_SIZE, Timestamp};
 use stripefs_protocol::archive::{
-    ArchiveCopy, ArchiveError, ArchiveId, FileDescription, ManifestUpdate, TierLocation,
+    ArchiveCopy, ArchiveError, ArchiveId, CopyLabel, FileDescription, ManifestUpdate, TierLocation,
 };
 use tempfile::TempDir;
 
@@ -234,4 +234,39 @@ async fn a_later_update_wins_although_the_clock_has_gone_back() {
     let description =
         fixture.archive.open_updated_copy(COPY_ID).await.unwrap().get_manifest().description.clone();
     assert_eq!((description.mode, description.path), (0o600, "/new".into()));
+}
+
+#[tokio::test]
+async fn a_corrupt_update_is_an_error_until_an_update_with_all_fields_replaces_it() {
+    let fixture = Fixture::store_dense_copy().await;
+    let time = Timestamp { seconds: 1, nanoseconds: 0 };
+    let build_update = |count| ManifestUpdate {
+        change_time: time,
+        uid: 1,
+        gid: 1,
+        mode: 0o600,
+        archived_as: Some(("/new".into(), time)),
+        label: Some(CopyLabel {
+            generation: Generation(100),
+            striping: Default::default(),
+            size: 1,
+            valid_length: 1,
+            modification_time: time,
+        }),
+        version: (Default::default(), count),
+        path_version: (Default::default(), count),
+    };
+    fixture.archive.update_manifest(COPY_ID, build_update(1)).await.unwrap();
+    let directory = fs::read_dir(fixture.get_path("updates")).unwrap().next().unwrap().unwrap().path();
+    fs::write(directory.join("update"), "corrupt").unwrap();
+    // An interrupted write leaves this.
+    fs::create_dir(fixture.get_path("updates/00000000")).unwrap();
+    for update in [ManifestUpdate { archived_as: None, ..build_update(2) }, build_update(3)] {
+        assert!(matches!(
+            fixture.archive.open_updated_copy(COPY_ID).await,
+            Err(ArchiveError::Corrupt { .. })
+        ));
+        fixture.archive.update_manifest(COPY_ID, update).await.unwrap();
+    }
+    assert_eq!(fixture.archive.open_updated_copy(COPY_ID).await.unwrap().get_manifest().get_file_size(), 1);
 }

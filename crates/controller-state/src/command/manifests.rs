@@ -8,7 +8,11 @@ use stripefs_protocol::archive::FileDescription;
 
 use crate::UpdateError;
 use crate::record::FileUpdate;
-use crate::record::tables::{FILES, MANIFEST_CHANGE_COUNT, PENDING_MANIFESTS};
+use crate::record::tables::{
+    ARCHIVE_COPIES, FILES, MANIFEST_BACKFILL_CURSOR, MANIFEST_CHANGE_COUNT, PENDING_MANIFESTS,
+};
+
+const BACKFILL_BATCH_SIZE: usize = 1024;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PendingManifest {
@@ -31,6 +35,8 @@ pub enum ManifestQueueChange {
         length: u64,
         stored_bytes: u64,
     },
+    /// Queues the next files that had a copy before `Enable`.
+    ContinueBackfill,
 }
 
 fn count_change(transaction: &mut dyn Transaction) -> Result<u64, StoreError> {
@@ -48,6 +54,25 @@ fn add_file(
     pending.change_count = count_change(transaction)?;
     pending.description = description.or(pending.description);
     PENDING_MANIFESTS.put_row(transaction, &file, &pending);
+    Ok(())
+}
+
+/// Queues the files of one batch of the copies after `cursor`. Earlier versions never updated a manifest.
+fn backfill_queue(
+    transaction: &mut dyn Transaction,
+    cursor: Option<ArchiveCopyId>,
+) -> Result<(), StoreError> {
+    let rows = ARCHIVE_COPIES.scan_rows(transaction, &(), cursor.as_ref(), BACKFILL_BATCH_SIZE)?;
+    match rows.last() {
+        Some((copy, _)) => MANIFEST_BACKFILL_CURSOR.put_row(transaction, &(), copy),
+        None => MANIFEST_BACKFILL_CURSOR.delete_row(transaction, &()),
+    }
+    for (_, file) in rows {
+        // The label of a restore's branch would hide the original history from a repeated restore.
+        if FILES.get_row(transaction, &file)?.is_some_and(|record| record.generation.get_branch() == 0) {
+            add_file(transaction, file, None)?;
+        }
+    }
     Ok(())
 }
 
@@ -75,7 +100,16 @@ pub fn apply_change(
     change: ManifestQueueChange,
 ) -> Result<(), UpdateError> {
     match change {
-        ManifestQueueChange::Enable => _ = count_change(transaction)?,
+        ManifestQueueChange::Enable => {
+            if count_change(transaction)? == 1 {
+                backfill_queue(transaction, None)?;
+            }
+        }
+        ManifestQueueChange::ContinueBackfill => {
+            if let Some(cursor) = MANIFEST_BACKFILL_CURSOR.get_row(transaction, &())? {
+                backfill_queue(transaction, Some(cursor))?;
+            }
+        }
         ManifestQueueChange::Add(file, description) => add_file(transaction, file, description)?,
         ManifestQueueChange::Finish(files) => {
             for (file, change_count) in files {

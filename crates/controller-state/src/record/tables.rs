@@ -54,6 +54,8 @@ pub const FAILED_RESTORES: Table<FileId, String> = Table::new(165);
 /// Counts all changes of manifests. Until it exists, no change of a file adds to `PENDING_MANIFESTS`, as in the logs of earlier versions.
 pub const MANIFEST_CHANGE_COUNT: Table<(), u64> = Table::new(166);
 pub const PENDING_MANIFESTS: Table<FileId, crate::command::manifests::PendingManifest> = Table::new(167);
+/// The files of the copies after this one have yet to be queued, because an earlier version may have changed them.
+pub const MANIFEST_BACKFILL_CURSOR: Table<(), ArchiveCopyId> = Table::new(168);
 
 pub const TARGET_LINEAGES: Table<TargetId, super::TargetLineage> = Table::new(170);
 /// The last mark of each leader's timeline.

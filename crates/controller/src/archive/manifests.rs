@@ -7,7 +7,7 @@ use futures::future::join_all;
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::manifests::{ManifestQueueChange, PendingManifest};
 use stripefs_controller_state::record::tables::{
-    ARCHIVE_COPIES, Counters, FILES, MANIFEST_CHANGE_COUNT, PENDING_MANIFESTS,
+    ARCHIVE_COPIES, Counters, FILES, MANIFEST_BACKFILL_CURSOR, MANIFEST_CHANGE_COUNT, PENDING_MANIFESTS,
 };
 use stripefs_controller_state::record::{FileOwner, FileRecord};
 use stripefs_layout::{ArchiveCopyId, FileId};
@@ -46,6 +46,9 @@ impl Controller {
     async fn process_manifest_queue(&self) -> Result<(), MetadataError> {
         if !self.read_state(|view, _| ARCHIVE_COPIES.scan_rows(view, &(), None, 1))?.is_empty() {
             self.enable_manifest_queue().await?;
+        }
+        if self.read_state(|view, _| MANIFEST_BACKFILL_CURSOR.get_row(view, &()))?.is_some() {
+            self.change_manifest_queue(ManifestQueueChange::ContinueBackfill).await?;
         }
         let mut cursor = None;
         loop {

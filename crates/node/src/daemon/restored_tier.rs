@@ -22,14 +22,14 @@ async fn count_data_bytes(reader: &CopyReader, length: u64) -> Result<u64, Archi
     Ok(data_bytes)
 }
 
-/// Returns the copy and its file, or `None` if its upload has not finished.
+/// Returns the copy with its file, and whether all that the restore needs was read, or `None` if its upload has not finished.
 async fn describe_copy(
     restore: &Restore,
     archive: &Archive,
     id: ArchiveCopyId,
-) -> Result<Option<(Option<FileId>, FoundCopy)>> {
-    let error = match archive.open_updated_copy(id).await {
-        Ok(reader) => {
+) -> Result<Option<((Option<FileId>, FoundCopy), bool)>> {
+    let error = match archive.open_copy_with_readable_updates(id).await {
+        Ok((reader, update_error)) => {
             let Manifest { copy, description, label, chunks } = reader.get_manifest().clone();
             let run_bytes = chunks.iter().map(|run| {
                 let chunk_bytes = run.table.map_or(copy.chunk_size, |table| table.data_length);
@@ -41,10 +41,13 @@ async fn describe_copy(
                 // An unreadable chunk must not prevent the restore, and the total is an upper bound.
                 data_bytes = count_data_bytes(&reader, label.valid_length).await.unwrap_or(data_bytes);
             }
-            return Ok(Some((
-                Some(file),
-                FoundCopy { id, manifest: Some((copy, description)), label, data_bytes },
-            )));
+            if let Some(error) = &update_error {
+                print_diagnostic(format_args!(
+                    "stripefs: {error}; file {file} may get an earlier size, owner or striping"
+                ));
+            }
+            let found = FoundCopy { id, manifest: Some((copy, description)), label, data_bytes };
+            return Ok(Some(((Some(file), found), update_error.is_none())));
         }
         Err(error) => error,
     };
@@ -57,7 +60,7 @@ async fn describe_copy(
             print_diagnostic(format_args!("stripefs: {error}; the copy stays in the tier without a file"))
         }
     }
-    Ok(Some((file, FoundCopy { id, manifest: None, label: None, data_bytes: 0 })))
+    Ok(Some(((file, FoundCopy { id, manifest: None, label: None, data_bytes: 0 }), file.is_some())))
 }
 
 /// Returns the tier of the backup, with its access keys unless another option makes them needless.
@@ -101,7 +104,7 @@ fn select_tier(
     Ok(location.cloned().map(|location| TierConfiguration { revision, archive, location }))
 }
 
-/// Returns whether every copy's file is known.
+/// Returns whether every copy's file and updates are known.
 async fn list_copies(restore: &Restore, tier: &TierConfiguration, location: &TierLocation) -> Result<bool> {
     let (archive, mut is_complete) = (Archive::new(open_tier(location)?, tier.archive), true);
     archive.check_marker().await?;
@@ -109,8 +112,8 @@ async fn list_copies(restore: &Restore, tier: &TierConfiguration, location: &Tie
         let reads =
             stream::iter(archive.list_copies(group).await?).map(|id| describe_copy(restore, &archive, id));
         let copies: Vec<_> = reads.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
-        is_complete &= copies.iter().flatten().all(|(file, _)| file.is_some());
-        block_in_place(|| restore.add_copies(copies.into_iter().flatten().collect()))?;
+        is_complete &= copies.iter().flatten().all(|(_, is_read)| *is_read);
+        block_in_place(|| restore.add_copies(copies.into_iter().flatten().map(|(copy, _)| copy).collect()))?;
     }
     Ok(is_complete)
 }

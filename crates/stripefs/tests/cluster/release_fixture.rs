@@ -250,6 +250,12 @@ fn verify_fixture(archive: &Path) -> TestCluster {
     let directory = cluster.get_directory();
     DISKS.iter().for_each(|disk| fs::remove_dir_all(directory.join(disk)).unwrap());
     run_tar(&cluster, "--extract", archive, &["--no-same-owner"]);
+    let mut old_manifests = list_tree(&cluster.get_tier_directory());
+    old_manifests.retain(|path| {
+        path.ends_with("manifest")
+            && path.ancestors().nth(2).is_some_and(|group| group.ends_with("0"))
+            && fs::read(path).unwrap().starts_with(b"stripefs-archive 1 ")
+    });
     [1, 2].into_iter().for_each(|index| cluster.retire_node(NodeName::for_metadata(index)).unwrap());
     cluster.start().unwrap();
     wait_until("the tier is at its new path", || {
@@ -262,6 +268,12 @@ fn verify_fixture(archive: &Path) -> TestCluster {
     assert_eq!(Vec::from_iter(actual.keys()), Vec::from_iter(expected.keys()));
     expected.iter().for_each(|(name, description)| assert_eq!(&actual[name], description, "{name}"));
     assert_eq!(actual["logged/released"]["residency"], "released");
+    wait_until("each manifest of an earlier release has an update", || {
+        let has_update = |path: &PathBuf| {
+            list_tree(&path.with_file_name("updates")).iter().any(|path| path.ends_with("update"))
+        };
+        old_manifests.iter().all(has_update)
+    });
     // Quotas exist from format version 3.
     for directory in expected.keys().filter(|name| name.ends_with("/limited")) {
         let error = File::create(cluster.get_path(0, directory).join("excess")).unwrap_err();

@@ -13,10 +13,14 @@ fn copy_tree(source: &Path, destination: &Path) {
     });
 }
 
-fn read_update(cluster: &TestCluster, name: &str) -> Value {
+fn get_update_directory(cluster: &TestCluster, name: &str) -> std::path::PathBuf {
     let copy = cluster.query_json(&format!("archive-state stripefs:/{name}"))["copy"].as_u64().unwrap();
     let archive = cluster.query_json("status")["tier"]["archive"].as_str().unwrap().to_owned();
-    let entries = fs::read_dir(cluster.get_tier_directory().join(format!("{archive}/0/{copy}/updates")));
+    cluster.get_tier_directory().join(format!("{archive}/0/{copy}/updates"))
+}
+
+fn read_update(cluster: &TestCluster, name: &str) -> Value {
+    let entries = fs::read_dir(get_update_directory(cluster, name));
     let text = entries
         .into_iter()
         .flatten()
@@ -128,6 +132,24 @@ fn the_holes_of_a_released_file_are_not_charged() {
     assert_eq!(["file", "tail"].map(get_stored_bytes), [MIB, MIB]);
     assert_eq!(cluster.query_json("status")["data"]["object_count"], 0, "both files are still released");
     model.verify_files(cluster, &report);
+}
+
+#[test]
+fn a_corrupt_update_fails_the_extraction_and_is_reported_by_the_restore() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    cluster.run_command("metadata backup backups");
+    model.create_file(cluster, "new", "-c 1", MIB);
+    cluster.release_files("mnt/0/new");
+    cluster.wait_for_deletions();
+    let directory = get_update_directory(cluster, "new").join("00000000");
+    fs::create_dir_all(&directory).unwrap();
+    fs::write(directory.join("update"), "corrupt").unwrap();
+
+    let extract = format!("tier extract {} / -o extracted", cluster.get_tier_directory().display());
+    let output = cluster.build_command(&extract).output().unwrap();
+    assert!(!output.status.success() && !cluster.get_directory().join("extracted").exists());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("00000000/update is corrupt"), "{output:?}");
+    model.verify_files(cluster, &cluster.restore_metadata("backups", 0..2, 3));
 }
 
 #[test]
