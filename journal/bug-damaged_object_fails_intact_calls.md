@@ -12,5 +12,3 @@ trying it.
 **Test.** `a_rebuilt_copy_serves_all_but_the_corrupt_bytes_of_its_source`.
 
 **Cost.** None.
-
-**Limit.** A broken connection to the primary of such an object still gives `EIO` at once.

@@ -1,4 +1,4 @@
-# Intact bytes of a damaged object give `EIO` in a failover (open)
+# Intact bytes of a damaged object give `EIO` in a failover
 
 **Found by.** An independent tester (a model).
 
@@ -9,6 +9,9 @@ and one write of other blocks failed with `EIO` on a hard mount. They succeeded 
 lost and its epoch is unchanged. It does not distinguish an object without copies from one whose copies lack a block. By the source, a
 reset, a timeout and `NotReady` take the same path.
 
-**Fix.** Not fixed.
+**Fix.** A route says whether partial copies remain. If so, the client fails only after their primary has answered `NotReady`, as it does
+for bytes that it lacks. Every other error is retried as for an intact object.
 
-**Test.** The expected-failure test `damaged_object_gives_eio_in_failover`.
+**Test.** `the_intact_bytes_of_partial_copies_survive_a_reset_and_a_failover`.
+
+**Cost.** One more field in a route.

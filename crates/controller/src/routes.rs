@@ -26,12 +26,17 @@ pub fn is_history_lost(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
 }
 
 pub fn build_route(cluster: &ClusterMap, object: &ObjectRecord) -> Route {
+    let (is_object_lost, is_history_lost) =
+        (is_object_lost(cluster, object), is_history_lost(cluster, object));
     Route {
         object: object.id,
         epoch: object.get_epoch(),
         primary: cluster.get_location(object.get_primary()),
         is_damaged: !object.damaged_ranges.is_empty(),
-        is_lost: is_object_lost(cluster, object) || is_history_lost(cluster, object),
+        is_lost: is_object_lost || is_history_lost,
+        has_partial_copy: is_history_lost
+            && !is_object_lost
+            && object.list_members().any(|member| !cluster.is_lost(member.target)),
         is_full: false,
         is_read_only: object.write_set.is_read_only(),
     }

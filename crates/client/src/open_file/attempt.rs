@@ -281,7 +281,7 @@ impl OpenFile {
                 retry.reset(self.context.runtime.get_boot_time());
                 return Ok(());
             }
-            self.check_object_loss(object, view, is_stale).await?;
+            self.check_object_loss(object, view, &error).await?;
             self.record_failure(retry, object, &error)?;
             let has_changed = |current: &LayoutView| {
                 if is_stale {
@@ -312,16 +312,20 @@ impl OpenFile {
         self: &Arc<Self>,
         object: ObjectId,
         failed_view: &LayoutView,
-        is_stale: bool,
+        error: &AttemptError,
     ) -> Result<()> {
+        let is_stale = matches!(error, CallError::Service(StorageError::StaleGeneration { .. }));
+        // The answer of a partial copy for the bytes that it lacks. Its other errors end as those of any copy do.
+        let lacks_bytes = matches!(error, CallError::Service(StorageError::NotReady));
         let failed_epoch = failed_view.get_object(object)?.route.epoch;
         let is_lost = |view: &LayoutView| {
             let has_changed = |epoch| match is_stale {
                 true => view.get_generation() > failed_view.get_generation(),
                 false => epoch != failed_epoch,
             };
-            view.get_object(object)
-                .is_ok_and(|object| object.route.is_lost && !has_changed(object.route.epoch))
+            view.get_object(object).is_ok_and(|ObjectView { route, .. }| {
+                route.is_lost && (lacks_bytes || !route.has_partial_copy) && !has_changed(route.epoch)
+            })
         };
         let has_failed =
             matches!(self.refresh.lock().error, Some(Error::Metadata(MetadataError::ObjectLost { .. })));

@@ -181,6 +181,7 @@ mod tests {
                 primary,
                 is_damaged: false,
                 is_lost: false,
+                has_partial_copy: false,
                 is_full: false,
                 is_read_only: false,
             }],

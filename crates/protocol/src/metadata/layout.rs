@@ -84,8 +84,10 @@ pub struct Route {
     /// Some bytes have no intact copy on any replica. Until then, a `DataLost` from the primary only says
     /// that the write set has none.
     pub is_damaged: bool,
-    /// Every copy is on a disk that is gone, so the object serves nothing.
+    /// Every complete copy is on a disk that is gone.
     pub is_lost: bool,
+    /// The object is lost, but incomplete copies serve the bytes that they have, and fail over.
+    pub has_partial_copy: bool,
     /// The controller cannot free space for the object. Until then, a `NoSpace` from the primary may be temporary.
     pub is_full: bool,
     /// The write set is too small for changes, so they wait for another route.

@@ -224,3 +224,27 @@ async fn a_rebuilt_frozen_copy_supplies_all_but_the_corrupt_bytes_of_its_source(
         assert_eq!(file.read_at(index * UNIT, 1).await, Ok(create_data(1, 1)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_intact_bytes_of_partial_copies_survive_a_reset_and_a_failover() {
+    let mut cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Forever);
+    let (file, index) = rebuild_from_corrupt_copy(&mut cluster, &client).await;
+    cluster.restart_server(index, MemoryStore::new(101)).await;
+    sleep_seconds(20).await;
+    assert_lost(&file, 8 * UNIT - 1).await;
+
+    let mut faults = vec![Fault::LoseReply(Duration::ZERO)];
+    link.set_interceptor(move |request| match request {
+        Request::Storage(StorageRequest::Mutate(_)) => faults.pop().unwrap_or(Fault::None),
+        _ => Fault::None,
+    });
+    assert_eq!(file.write_at(0, create_data(2, 1)).await, Ok(()));
+
+    let Ok(StripingReport::File { objects, .. }) = client.get_striping(file.get_id()).await else {
+        panic!("the file has no layout")
+    };
+    cluster.stop_server(objects[0].replicas[0].location.address);
+    let results = tokio::join!(file.read_at(UNIT, 1), file.write_at(0, create_data(3, 1)));
+    assert_eq!(results, (Ok(create_data(1, 1)), Ok(())));
+}
