@@ -14,4 +14,11 @@ A larger table would only move the limit, since each process has a new client ID
 
 **Test.** `a_write_is_not_repeated_after_its_object_has_forgotten_it` in `crates/client/tests/system/scale.rs`.
 
-**Cost.** From 8,192 writers of an object on, each client sends its first write twice. From 16,384 on, each write scans the table, and a write that a crashed worker has sent but the object has not applied fails with `EIO`.
+**Cost.** From 8,192 writers of an object on, each client sends a write twice once in 2 s. From 16,384 on, each write scans the table.
+
+**Second fix.** Writers from long before a write could still make it fail: a mount's next worker did not know its predecessor's sequence,
+and an idle client kept an old one. The handover record now has the sequence, and a client uses one for only 2 s. The test is
+`the_writers_before_a_write_do_not_make_its_repetition_fail`.
+
+**Limit.** A write still fails if 8,192 other clients write to its object between 2 s before its first attempt and its repetition. An object
+cannot tell a dead client from one that is cut off, so only a table without a bound would prevent that.

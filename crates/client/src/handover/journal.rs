@@ -8,7 +8,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stripefs_handover::{Persistent, Record, RecordKind, Store};
-use stripefs_layout::{BootTime, FileId, Layout, ObjectId, Stripe, Version};
+use stripefs_layout::{BootTime, FileId, Layout, ObjectId, Sequence, Stripe, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::{Data, WriteId};
 use stripefs_protocol::metadata::RequestId;
@@ -113,6 +113,8 @@ pub(crate) struct MutationRecord {
     pub(crate) id: WriteId,
     /// That of the last attempt.
     pub(crate) capability: Capability,
+    /// That of the last attempt, which holds for the earlier ones too.
+    pub(crate) prior_sequence: Option<Sequence>,
     /// The latest of all attempts.
     pub(crate) expiry: BootTime,
     pub(crate) applied_offset: Option<u64>,
@@ -320,15 +322,24 @@ impl MutationStep {
         &mut self,
         layout: &Layout,
         (object, operation): (ObjectId, &Operation),
-        (id, capability): (WriteId, Capability),
+        (id, capability, prior_sequence): (WriteId, Capability, Option<Sequence>),
         expiry: BootTime,
     ) {
         let Some(Journal(journal)) = &self.journal else { return };
         let (call, kind) = (journal.call, MutationKind::from(operation));
         let expiry = self.value.as_ref().map_or(expiry, |earlier| earlier.expiry.max(expiry));
         let stripe = self.value.as_ref().map_or_else(|| layout.find_stripe(object), |earlier| earlier.stripe);
-        let value =
-            MutationRecord { call, object, stripe, kind, id, capability, expiry, applied_offset: None };
+        let value = MutationRecord {
+            call,
+            object,
+            stripe,
+            kind,
+            id,
+            capability,
+            prior_sequence,
+            expiry,
+            applied_offset: None,
+        };
         match &mut self.record {
             Some(record) => record.update(&value),
             None => self.record = Some(journal.store.insert(&value)),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use stripefs_flow::{Credit, Flow, MAX_SMALL_BYTES, SendCredit};
-use stripefs_layout::{Generation, ObjectId, Sequence, Version};
+use stripefs_layout::{Generation, ObjectId, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::WriteId;
 use stripefs_protocol::metadata::{FindFreedWrite, FreedWrite};
@@ -156,7 +156,7 @@ impl OpenFile {
         let mut unresolved_capability = step.get_record().map(|record| record.capability);
         // No attempt that may have a version had an earlier generation. A predecessor has recorded only its last.
         let mut first_generation = unresolved_capability.map(|_| Generation::default());
-        let mut prior_sequence = unresolved_capability.map(|_| Sequence::default());
+        let mut prior_sequence = step.get_record().and_then(|record| record.prior_sequence);
         if unresolved_capability.is_some() {
             // A recovered file has no routes yet.
             self.get_writable_view(0..0).await?;
@@ -293,7 +293,8 @@ impl OpenFile {
             if loss_count.is_some_and(|count| count != self.get_page_loss_count()) {
                 return Err(Error::Storage { file: self.id, object, error: StorageError::LateWriteBack });
             }
-            prior_sequence = prior_sequence.or_else(|| *target.committed_sequence.lock());
+            prior_sequence =
+                prior_sequence.or_else(|| target.get_recent_sequence(context.runtime.get_boot_time()));
             let call = Mutate {
                 access: target.create_access(capability),
                 id,
@@ -305,7 +306,12 @@ impl OpenFile {
             };
             let mut record_expiry = |expiry| {
                 attempts.begin_attempt(expiry)?;
-                step.record_attempt(&view.layout, (object, &mutation.operation), (id, capability), expiry);
+                step.record_attempt(
+                    &view.layout,
+                    (object, &mutation.operation),
+                    (id, capability, prior_sequence),
+                    expiry,
+                );
                 Ok(())
             };
             record_expiry(expiry)?;
@@ -368,7 +374,8 @@ impl OpenFile {
                 CallError::Service(StorageError::OutdatedPriorSequence { committed })
                     if prior_sequence.is_none() || unresolved_capability.is_none() =>
                 {
-                    prior_sequence = Some(*target.committed_sequence.lock().insert(committed));
+                    *target.committed_sequence.lock() = Some((committed, context.runtime.get_boot_time()));
+                    prior_sequence = Some(committed);
                 }
                 CallError::Service(StorageError::DeadlineExpired(clock)) => {
                     let now = context.runtime.get_boot_time();

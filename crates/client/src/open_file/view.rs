@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use stripefs_layout::{Generation, Layout, ObjectId, Timestamp};
+use stripefs_layout::{BootTime, Generation, Layout, ObjectId, Sequence, Timestamp};
 use stripefs_protocol::coding::{CodingGroup, GroupThreshold, ShardRoute};
 use stripefs_protocol::metadata::{LayoutGrant, Route};
 use stripefs_protocol::storage::ObjectAccess;
@@ -15,16 +15,24 @@ use crate::numbers::InFlightNumbers;
 use crate::server::ServerView;
 use crate::{Error, Result};
 
+/// A write whose reply is lost fails if thousands of clients have written since its `prior_sequence`, so that must be recent.
+const SEQUENCE_LIFETIME: std::time::Duration = std::time::Duration::from_secs(2);
+
 pub(super) struct ObjectView {
     pub(super) route: Route,
     /// The primary's server.
     pub(super) server: Arc<ServerView>,
     pub(super) write_numbers: Arc<InFlightNumbers>,
-    /// The `prior_sequence` of new mutations, once the object has asked for one.
-    pub(super) committed_sequence: parking_lot::Mutex<Option<stripefs_layout::Sequence>>,
+    /// The `prior_sequence` of new mutations, once the object has asked for one, and the time of that reply.
+    pub(super) committed_sequence: parking_lot::Mutex<Option<(Sequence, BootTime)>>,
 }
 
 impl ObjectView {
+    pub(super) fn get_recent_sequence(&self, now: BootTime) -> Option<Sequence> {
+        let (sequence, time) = (*self.committed_sequence.lock())?;
+        (now - time < SEQUENCE_LIFETIME).then_some(sequence)
+    }
+
     pub(super) fn create_access(&self, capability: Capability) -> ObjectAccess {
         let Route { epoch, primary, .. } = self.route;
         ObjectAccess { target: primary.target, replica: primary.replica, epoch, capability }

@@ -6,8 +6,10 @@ use futures::future::join_all;
 use stripefs_client::*;
 use stripefs_layout::Placement;
 use stripefs_protocol::metadata::{GetLayoutLocks, GetMigrations, LayoutRequest, MetadataRequest};
+use stripefs_protocol::storage::StorageRequest;
 
 use crate::fixture::*;
+use crate::worker::Worker;
 
 #[tokio::test(start_paused = true)]
 async fn a_swap_waits_for_no_holder_and_live_holders_acknowledge_it_within_a_few_round_trips() {
@@ -49,13 +51,6 @@ async fn a_swap_waits_for_no_holder_and_live_holders_acknowledge_it_within_a_few
 #[tokio::test(start_paused = true)]
 async fn a_write_is_not_repeated_after_its_object_has_forgotten_it() {
     let cluster = Cluster::start().await;
-    let write_from_new_clients = async |client_count| {
-        for _ in 0..client_count {
-            let (client, _) = cluster.start_client(WaitPolicy::Forever);
-            open_striped(&client, 1).await.write_at(0, create_data(1, 1)).await.unwrap();
-            client.close().await.unwrap();
-        }
-    };
     // The second result gives the outcome of a write whose reply is lost.
     let start_unanswered_write = async || {
         let (client, link) = cluster.start_client(WaitPolicy::Forever);
@@ -71,14 +66,48 @@ async fn a_write_is_not_repeated_after_its_object_has_forgotten_it() {
         (client, write)
     };
     let (client, early_write) = start_unanswered_write().await;
-    write_from_new_clients(8192).await;
+    write_from_new_clients(&cluster, 8192).await;
     let (_, late_write) = start_unanswered_write().await;
-    write_from_new_clients(8300).await;
+    write_from_new_clients(&cluster, 8300).await;
     let (_, recent_write) = start_unanswered_write().await;
-    write_from_new_clients(1).await;
+    write_from_new_clients(&cluster, 1).await;
 
     let results =
         (early_write.await, recent_write.await, late_write.await.map_err(|error| error.get_errno()));
     assert_eq!(read_runs(&*open_striped(&client, 1).await).await, [(1, 1)]);
     assert_eq!(results, (Ok(()), Ok(()), Err(libc::EIO)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_writers_before_a_write_do_not_make_its_repetition_fail() {
+    let cluster = Cluster::start().await;
+    write_from_new_clients(&cluster, 8200).await;
+    let (idle_file, link) = cluster.open_file().await;
+    idle_file.write_at(0, create_data(1, 1)).await.unwrap();
+    write_from_new_clients(&cluster, 8300).await;
+
+    let mut faults = vec![Fault::LoseReply(Duration::ZERO)];
+    link.set_interceptor(move |request| match request {
+        Request::Storage(StorageRequest::Mutate(_)) => faults.pop().unwrap_or(Fault::None),
+        _ => Fault::None,
+    });
+    let mut results = vec![idle_file.write_at(0, create_data(2, 1)).await];
+    // The worker is killed before or after the object has refused its attempt without a sequence.
+    for delivered_count in [0, 1] {
+        let write_byte = async |file: &File| file.write_at(1 + delivered_count, create_data(2, 1)).await;
+        let worker = Worker::start(&cluster).await;
+        worker.inject_faults((0..delivered_count).map(|_| Fault::None));
+        worker.kill_during(write_byte).await;
+        results.push(worker.replace(&cluster).repeat_call(write_byte).await);
+    }
+    assert_eq!(results, [Ok(()), Ok(()), Ok(())]);
+    assert_eq!(read_runs(&idle_file).await, [(2, 3)]);
+}
+
+async fn write_from_new_clients(cluster: &Cluster, client_count: usize) {
+    for _ in 0..client_count {
+        let (client, _) = cluster.start_client(WaitPolicy::Forever);
+        open_striped(&client, 1).await.write_at(0, create_data(1, 1)).await.unwrap();
+        client.close().await.unwrap();
+    }
 }
