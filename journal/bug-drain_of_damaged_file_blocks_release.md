@@ -1,4 +1,4 @@
-# The drain of a damaged file delays the release that recovers it (open)
+# The drain of a damaged file delays the release that recovers it
 
 **Found by.** An independent tester (a model).
 
@@ -9,6 +9,10 @@ source, it then waits until that restripe is cancelled.
 **Cause.** `crates/controller/src/reconciler/archive.rs` lets a release proceed beside a damaged file's fill, but not beside
 `record.migration`.
 
-**Fix.** Not fixed.
+**Fix.** If the release of a damaged file is next in its queue, it aborts the running migration, and no drain of the file begins.
 
-**Test.** The expected-failure test `drain_of_damaged_file_blocks_release`.
+**Test.** `the_release_of_a_damaged_file_waits_for_no_drain_or_migration`.
+
+**Cost.** That migration ends as aborted.
+
+**Limit.** A restripe that was queued before the release still precedes it. `migration cancel` removes it.

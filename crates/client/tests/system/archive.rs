@@ -1,5 +1,6 @@
 //! Races and failures of archive, release and restore.
 
+mod damaged_files;
 mod failures;
 
 use std::time::Duration;

@@ -21,6 +21,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 const SIZE_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// After this many consecutive failures to reach each other, a destination is given up.
 const MAX_UNREACHABLE_COUNT: u32 = 3;
+const MAX_FRUITLESS_PASS_COUNT: u32 = 3;
 
 #[derive(Default)]
 pub struct CopyState {
@@ -53,6 +54,10 @@ impl CopyState {
 
     pub fn has_copied_sealed(&self, generation: Generation) -> bool {
         self.progress.is_ready && !self.is_within_pass && self.sealed_generation == Some(generation)
+    }
+
+    pub fn has_exhausted_sources(&self) -> bool {
+        self.no_progress_pass_count >= MAX_FRUITLESS_PASS_COUNT || self.lacks_intact_source
     }
 
     pub fn is_complete_in(&self, epoch: Epoch) -> bool {

@@ -13,10 +13,9 @@ use stripefs_protocol::AccessMode;
 use stripefs_protocol::storage::{CopyPriority, ObjectAccess, Read};
 use stripefs_rpc::Lane;
 
+use super::catch_up::CopyState;
 use super::{Event, ObjectTracker, Reconciler, Step};
 use crate::routes::{UNREADABLE_OBJECT, describe_groups};
-
-const MAX_FRUITLESS_PASS_COUNT: u32 = 3;
 
 #[derive(Default)]
 pub struct DamageState {
@@ -47,12 +46,11 @@ impl DamageState {
 /// Returns whether some of the object's history exists only on disks that are lost.
 fn is_unrecoverable(cluster: &ClusterMap, object: &ObjectRecord, tracker: &ObjectTracker) -> bool {
     let primary_copy = tracker.copies.get(&object.get_primary().id);
-    let lacks_source = primary_copy.is_some_and(|copy| {
-        copy.no_progress_pass_count >= MAX_FRUITLESS_PASS_COUNT || copy.lacks_intact_source
-    }) && object
-        .replicas
-        .iter()
-        .all(|replica| cluster.is_reachable(replica.target) || cluster.is_lost(replica.target));
+    let lacks_source = primary_copy.is_some_and(CopyState::has_exhausted_sources)
+        && object
+            .replicas
+            .iter()
+            .all(|replica| cluster.is_reachable(replica.target) || cluster.is_lost(replica.target));
     is_object_lost(cluster, object) || lacks_source
 }
 

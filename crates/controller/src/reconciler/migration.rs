@@ -9,6 +9,7 @@ use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::begin::create_drain_intent;
 use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
 use stripefs_controller_state::migration::swap::is_ready_to_swap;
+use stripefs_controller_state::record::archive::ArchiveJob;
 use stripefs_controller_state::record::{FileRecord, MigrationKind, RepackCause, RunningMigration};
 use stripefs_layout::{BootTime, Coding, MigrationId, Placement, TargetId};
 use stripefs_planning::hash::hash_pair;
@@ -27,6 +28,10 @@ const DESTINATION_TIMEOUT: Duration = Duration::from_secs(15);
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The pause before a drain tries a file again whose migration was aborted.
 const DRAIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Replaces that pause while the file stays damaged, because each attempt copies all of its other bytes in vain.
+const DAMAGE_RETRY_DELAY: Duration = Duration::from_secs(60);
+const NO_INTACT_SOURCE: &str =
+    "some of its bytes have no intact copy; overwrite them, or release the file if it is archived";
 const NO_DESTINATION: &str =
     "no other active storage server in a suitable failure domain and pool is up and has space";
 
@@ -39,6 +44,7 @@ pub struct MigrationState {
     pub wait_reason: Option<WaitReason>,
     blocked_since: Option<BootTime>,
     next_drain_time: BootTime,
+    next_damaged_drain_time: BootTime,
     pub last_progress: BootTime,
     /// Varies the placement of successive migrations, but not that of one before and after its admission.
     ended_count: u64,
@@ -85,10 +91,14 @@ impl Reconciler {
         let (cluster, record) = (step.cluster, step.record);
         let copies = record.objects.iter().flat_map(|object| object.list_copies()).map(|copy| copy.target);
         let shards = record.list_live_shards().map(|(_, shard)| shard.location.target);
-        if !step.are_migrations_paused
-            && copies.chain(shards).any(|target| cluster.is_draining(target))
-            && step.is_due(self.migration.next_drain_time)
-        {
+        let draining_targets: Vec<_> =
+            copies.chain(shards).filter(|&target| cluster.is_draining(target)).collect();
+        let needs_drain =
+            !step.are_migrations_paused && !draining_targets.is_empty() && !is_recovery_queued(step);
+        if needs_drain && record.is_damaged() && step.now < self.migration.next_damaged_drain_time {
+            report_drain_blocker(step, &draining_targets, NO_INTACT_SOURCE);
+            step.is_due(step.now + DRAIN_RETRY_DELAY);
+        } else if needs_drain && step.is_due(self.migration.next_drain_time) {
             if !self.measure_objects(step) {
                 return None;
             }
@@ -151,11 +161,14 @@ impl Reconciler {
     fn plan_next_phase(&mut self, step: &mut Step, migration: &RunningMigration) -> Option<MigrationChange> {
         let (cluster, record) = (step.cluster, step.record);
         let total_bytes = self.publish_migration_bytes(step);
+        let abort = |reason: &str| Some(MigrationChange::Abort { id: migration.id, reason: reason.into() });
         if is_drain_cancelled(step, migration) {
-            return Some(MigrationChange::Abort {
-                id: migration.id,
-                reason: "the drain was cancelled".into(),
-            });
+            return abort("the drain was cancelled");
+        } else if !record.is_aborting() && is_recovery_queued(step) {
+            return abort("the file is damaged, and a release recovers it");
+        } else if !record.is_aborting() && self.lacks_intact_source(record) {
+            self.migration.next_damaged_drain_time = step.now + DAMAGE_RETRY_DELAY;
+            return abort(NO_INTACT_SOURCE);
         }
         if let ControlFlow::Break(change) = self.apply_hot_file_policy(step, migration) {
             return change;
@@ -163,7 +176,6 @@ impl Reconciler {
         if self.apply_pause(step, migration) || record.is_aborting() {
             return None;
         }
-        let abort = |reason: &str| Some(MigrationChange::Abort { id: migration.id, reason: reason.into() });
         let blocked_shards = self.list_blocked_origins(step);
         if has_missing_moves(cluster, record, &migration.intent) || !blocked_shards.is_empty() {
             let seed = hash_pair(self.get_placement_seed(), migration.retry_count.into());
@@ -232,6 +244,16 @@ impl Reconciler {
         abort(&reason)
     }
 
+    /// Returns whether a destination has failed to copy from all replicas of an object whose damage is recorded.
+    fn lacks_intact_source(&self, record: &FileRecord) -> bool {
+        record.objects.iter().filter(|object| !object.damaged_ranges.is_empty()).any(|object| {
+            let copies = &self.objects[&object.id].copies;
+            object.list_destinations().any(|destination| {
+                copies.get(&destination.id).is_some_and(|copy| copy.has_exhausted_sources())
+            })
+        })
+    }
+
     fn has_copied_sealed_file(&self, record: &FileRecord) -> bool {
         is_small_file(record)
             && record.objects.iter().all(|object| {
@@ -272,6 +294,12 @@ impl Reconciler {
         self.mailbox.migration_progress.lock().record_bytes(now, bytes.0, bytes.1);
         bytes.1
     }
+}
+
+/// Returns whether the next job is a release that replaces the file's damaged objects by its archive copy.
+fn is_recovery_queued(step: &Step) -> bool {
+    let job = step.first_queued_migration.as_ref().and_then(|(_, intent)| intent.get_archive_job());
+    job == Some(&ArchiveJob::Release) && step.record.is_damaged() && step.record.get_clean_copy().is_some()
 }
 
 /// Returns why a file without objects, which has no move that could fail, could not be written with `placement`.

@@ -14,7 +14,7 @@ use super::*;
 const SILENT_TIER: TierFaults = TierFaults { max_delay: Duration::from_secs(1_000_000), ..SLOW_TIER };
 
 impl Fixture {
-    async fn list_replicas(&self) -> Vec<(ServerId, std::net::SocketAddr)> {
+    pub(super) async fn list_replicas(&self) -> Vec<(ServerId, std::net::SocketAddr)> {
         let Ok(StripingReport::File { objects, .. }) = self.client.get_striping(self.file.get_id()).await
         else {
             panic!("the file has no layout")

@@ -1,0 +1,73 @@
+//! Migrations of a file with bytes that are corrupt in all copies.
+
+use tokio::time::timeout;
+
+use super::*;
+
+/// Far below the time after which a migration without progress is aborted.
+const END_TIMEOUT: Duration = Duration::from_secs(5);
+
+async fn create_damaged_file() -> Fixture {
+    let fixture = Fixture::start().await;
+    fixture.run_action(ArchiveAction::Archive).await.unwrap();
+    for disk in &fixture.cluster.disks {
+        for stored in stripefs_engine::Store::list_replicas(&**disk, None, usize::MAX).unwrap() {
+            disk.corrupt_range(stored.replica, SIZE - 1..SIZE);
+        }
+    }
+    fixture
+}
+
+async fn start_drain(fixture: &Fixture) -> ServerId {
+    let server = fixture.list_replicas().await[0].0;
+    let request = SetServerState { servers: vec![server], state: ServerState::Draining };
+    fixture.client.get_administration().call(request).await.unwrap();
+    sleep_seconds(5).await;
+    server
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_migration_fails_until_the_lost_bytes_are_overwritten() {
+    let fixture = create_damaged_file().await;
+    let migrate_file = async || {
+        let administration = fixture.client.get_administration();
+        let id = administration.start_migration(fixture.file.get_id(), Placement::default(), None).await;
+        timeout(END_TIMEOUT, fixture.wait_for_migration(id.unwrap())).await.unwrap()
+    };
+    let reason = migrate_file().await.unwrap_err();
+    assert!(reason.contains("no intact copy"), "{reason}");
+    assert_eq!(fixture.file.read_at(0, 1).await, Ok(create_data(1, 1)));
+
+    fixture.file.write_at(SIZE - UNIT, create_data(2, UNIT)).await.unwrap();
+    migrate_file().await.unwrap();
+    assert_eq!(read_runs(&fixture.file).await, [(1, SIZE - UNIT), (2, UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_continues_once_the_lost_bytes_are_overwritten() {
+    let fixture = create_damaged_file().await;
+    let server = start_drain(&fixture).await;
+    fixture.file.write_at(SIZE - UNIT, create_data(2, UNIT)).await.unwrap();
+    sleep_seconds(70).await;
+    assert!(fixture.list_replicas().await.iter().all(|replica| replica.0 != server));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_release_of_a_damaged_file_waits_for_no_drain_or_migration() {
+    for is_drain in [true, false] {
+        let fixture = create_damaged_file().await;
+        if is_drain {
+            start_drain(&fixture).await;
+        } else {
+            let administration = fixture.client.get_administration();
+            administration
+                .start_migration(fixture.file.get_id(), Placement::default(), Some(UNIT))
+                .await
+                .unwrap();
+            sleep_seconds(1).await;
+            assert!(fixture.file.read_at(SIZE - 1, 1).await.is_err());
+        }
+        timeout(END_TIMEOUT, fixture.run_action(ArchiveAction::Release)).await.unwrap().unwrap();
+        assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
+    }
+}
