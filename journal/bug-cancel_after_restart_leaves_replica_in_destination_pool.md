@@ -15,6 +15,12 @@ documented rolling restart. 15 s after "aborted migration 1", the file says `poo
 
 **Elsewhere** (from the source). The same after any other abort, and with `-o`. The promoted replica is copied as a repair, without `-W`: 30 MiB took 1.6 s at `-W 1`.
 
-**Fix.** Not fixed.
+**Fix.** Not fixed. These options were worked out against the source, and none was built:
 
-**Test.** None yet.
+| Option | Why it was not chosen |
+|---|---|
+| Replace the source in the file's own pool, instead of promoting its destination | It discards the copied data while a copy is missing, and copies the object twice. A pool without a spare domain still uses the destination's. |
+| Keep the source as a standby | The migration can swap before it returns, and it would then return to the pool that the file has left. |
+| Move the replica back after the abort | That needs a new kind of migration and new commands. It also fails while the source is down and its pool has no spare domain. |
+
+**Test.** The expected-failure test `cancel_after_restart_leaves_replica_in_destination_pool`.
