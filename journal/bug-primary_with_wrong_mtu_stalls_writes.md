@@ -14,3 +14,6 @@ it reports itself.
 **Cost.** Two calls for each failed check.
 
 **Limit.** If the path to the metadata leader is intact while those to several storage servers are not, it still takes two rounds.
+
+**Tried and dropped.** The primary also sent both calls to a third storage server, once a check had lasted 200 ms. By the source, that adds
+traffic to links that are merely saturated, and a fault at the third server would replace a healthy primary. It was not measured under load.
