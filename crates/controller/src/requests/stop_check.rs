@@ -140,7 +140,8 @@ fn find_stop_blocker(
         return Some(StopBlocker::TooFewShards);
     }
     let placement = Placement { pool: record.get_placement().pool, ..Placement::default() };
-    let candidates = Candidates::new(cluster, &placement, 0, true);
+    // A drain can end at any time, and its server then takes no data.
+    let candidates = Candidates::new(cluster, &placement, 0, false);
     let spare = candidates.list_targets(0).filter(|target| !stopped.contains(target));
     let spare: Vec<_> = spare.collect();
     let domains: BTreeSet<_> = spare.iter().map(|&target| cluster.get_domain(target)).collect();

@@ -192,6 +192,21 @@ async fn an_object_stays_readable_while_it_leaves_two_full_targets() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_stop_check_counts_no_draining_server_as_a_spare() {
+    let setup = Setup::start([64; 3]).await;
+    write_records(&*setup.create_file("file", 1, &[0, 1]).await, MIB).await.unwrap();
+    write_records(&*setup.create_file("other", 1, &[1, 2]).await, MIB).await.unwrap();
+    assert_eq!(setup.list_stop_blockers(0).await, []);
+
+    let pause = |id| stripefs_protocol::metadata::PauseMigrations { id, ids: None, is_paused: true };
+    setup.client.get_administration().call_with_id(pause).await.unwrap();
+    setup.drain_servers(&[2]).await;
+    sleep_seconds(5).await;
+    assert!(setup.list_stored_bytes()[2] > 0);
+    assert_eq!(setup.list_stop_blockers(0).await, [StopBlocker::TooFewDomains]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn drained_servers_take_no_data_when_the_others_are_full_or_down() {
     let setup = Setup::start([16; 4]).await;
     let file = setup.create_file("file", 4, &[]).await;
