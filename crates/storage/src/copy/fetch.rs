@@ -63,7 +63,7 @@ pub(crate) async fn serve_fetch(
     if let Some(flush) = flush {
         flush.await?;
     }
-    // A repair's own fetch starts no repair here, or two corrupt copies would call each other forever.
+    // A repair's own fetch starts no immediate repair, or two corrupt copies would call each other forever.
     let is_scan = fetch.range.end == u64::MAX || fetch.priority != CopyPriority::Blocking;
     let flow = limit_fetch(&target, &mut fetch);
     let credit = if fetch.versions.is_empty() {
@@ -75,8 +75,10 @@ pub(crate) async fn serve_fetch(
     let response = target.read_store(move |store| read_response(store, &indexes, &fetch)).await;
     let response = response.map_err(|error| target.convert_error(error))?;
     credit.into_iter().for_each(Credit::complete_request);
-    if let Some((sequence, range)) = response.corrupt.clone().filter(|_| is_scan) {
+    if response.corrupt.is_some() {
         target.damage.add_replica(replica);
+    }
+    if let Some((sequence, range)) = response.corrupt.clone().filter(|_| is_scan) {
         let target = target.clone();
         // The result reaches the controller as a report.
         target

@@ -248,3 +248,21 @@ async fn the_intact_bytes_of_partial_copies_survive_a_reset_and_a_failover() {
     let results = tokio::join!(file.read_at(UNIT, 1), file.write_at(0, create_data(3, 1)));
     assert_eq!(results, (Ok(create_data(1, 1)), Ok(())));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_during_a_fill_repairs_a_corrupt_frozen_copy() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = super::power_loss::create_file(&client, "/file", [0, 1], 640 * UNIT).await;
+    let [corrupt, _] = get_replicas(&client, &file).await;
+    let (change, placement) = (StripingChange::default(), super::power_loss::select_servers([2, 3]));
+    client.get_administration().start_conversion(file.get_id(), change, placement, Some(1)).await.unwrap();
+    sleep_seconds(2).await;
+    let (disk, range) = (&cluster.disks[corrupt.server.0 as usize], 639 * UNIT..640 * UNIT);
+    disk.corrupt_range(corrupt.location.replica, range.clone());
+
+    assert_eq!(file.read_at(range.start, 1).await, Ok(create_data(1, 1)));
+    sleep_seconds(10).await;
+    let output = stripefs_engine::Store::read_range(&**disk, corrupt.location.replica, range).unwrap();
+    assert_eq!(output.data.data, create_data(1, UNIT));
+}
