@@ -105,6 +105,10 @@ async fn wait_for_registration<T>(registration: impl Future<Output = T>) -> T {
     registration.await
 }
 
+fn list_disk_ids(targets: &[(PathBuf, Arc<DiskStore>)]) -> Vec<u128> {
+    targets.iter().map(|(_, disk)| disk.get_identity().disk).collect()
+}
+
 /// Lets the counter of a registered target rise, and records it from now on.
 fn activate_target(disk: &DiskStore, directory: &Path) {
     let incarnation = disk.get_label().incarnations.last().copied().unwrap_or_default();
@@ -178,19 +182,12 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 write_cache_bytes: settings.write_cache_bytes,
             };
             let open = move || (open_targets(directories, disk_options, &mut pending), pending);
-            let (opened, pending) = runtime.run_blocking(open).await;
-            for directory in pending.list_directories() {
-                tracing::error!(?directory, "starting without a target until it answers");
-                options.has_pending_targets = true;
-            }
-            let (directories, disks): (Vec<_>, Vec<_>) = opened?.into_iter().unzip();
-            disks.iter().for_each(|disk| disk.set_completion_scope(stripefs_storage::batch_completions));
-            let disk_ids: Vec<_> = disks.iter().map(|disk| disk.get_identity().disk).collect();
-            options.final_counters = list_final_counters(&disk_ids);
+            let (opened, mut pending) = runtime.run_blocking(open).await;
+            let mut targets = opened?;
+            targets
+                .iter()
+                .for_each(|(_, disk)| disk.set_completion_scope(stripefs_storage::batch_completions));
             options.learned_settings = load_learned_settings(configuration);
-            let stores = disks.iter().map(|disk| disk.clone() as Arc<dyn Store>).collect();
-            let omitted = settings.targets.iter().filter(|target| !directories.contains(target));
-            options.omitted_targets = omitted.map(|target| target.to_string_lossy().into_owned()).collect();
             let listener = Listener::bind(address, &credential)
                 .with_context(|| format!("cannot listen on {address}"))?;
             let transport = TlsTransport::new(&credential);
@@ -202,12 +199,36 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 Some(configuration.get_address_file()),
                 || true,
             ));
-            let registration =
-                StorageServer::start(runtime.clone(), transport.clone(), metadata.clone(), options, stores);
-            let server = wait_for_registration(registration).await?;
-            delete_unused_records(&disk_ids);
-            disks.iter().zip(&directories).for_each(|(disk, directory)| activate_target(disk, directory));
-            for (target, directory) in server.list_target_ids().into_iter().zip(&directories) {
+            let register_targets = async {
+                loop {
+                    for directory in pending.list_directories() {
+                        tracing::error!(?directory, "starting without a target until it answers");
+                        options.has_pending_targets = true;
+                    }
+                    options.final_counters = list_final_counters(&list_disk_ids(&targets));
+                    let omitted = settings
+                        .targets
+                        .iter()
+                        .filter(|&path| targets.iter().all(|(directory, _)| directory != path));
+                    options.omitted_targets =
+                        omitted.map(|path| path.to_string_lossy().into_owned()).collect();
+                    let stores = targets.iter().map(|(_, disk)| disk.clone() as Arc<dyn Store>).collect();
+                    let registration = StorageServer::start(
+                        runtime.clone(),
+                        transport.clone(),
+                        metadata.clone(),
+                        options.clone(),
+                        stores,
+                    );
+                    if let Some(result) = pending.run_registration(&mut targets, registration).await {
+                        return result;
+                    }
+                }
+            };
+            let server = wait_for_registration(register_targets).await?;
+            delete_unused_records(&list_disk_ids(&targets));
+            targets.iter().for_each(|(directory, disk)| activate_target(disk, directory));
+            for (target, (directory, _)) in server.list_target_ids().into_iter().zip(&targets) {
                 tracing::info!(%target, ?directory, "serving a target");
             }
             runtime.spawn(send_node_reports(

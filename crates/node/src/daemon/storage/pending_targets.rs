@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use stripefs_engine::Store;
 use stripefs_protocol::metadata::DiskHealth;
 use stripefs_storage::StorageServer;
 
@@ -76,6 +78,45 @@ impl PendingTargets {
         results.into_values().collect()
     }
 
+    /// Runs `registration`, which writes to all `targets`. If one of them stalls for the timeout beside a healthy one, makes
+    /// it pending, removes it from `targets` and returns `None`.
+    pub async fn run_registration<T>(
+        &mut self,
+        targets: &mut Vec<(PathBuf, Arc<impl Store>)>,
+        registration: impl Future<Output = T>,
+    ) -> Option<T> {
+        let index = tokio::select! {
+            biased;
+            result = registration => return Some(result),
+            index = self.wait_for_stalled_target(targets) => index,
+        };
+        let (directory, store) = targets.remove(index);
+        let thread = std::thread::spawn(move || {
+            while store.get_health() == DiskHealth::Stalled {
+                std::thread::sleep(POLL_INTERVAL);
+            }
+            store.get_health() != DiskHealth::Failed
+        });
+        self.threads.push((directory, thread));
+        None
+    }
+
+    async fn wait_for_stalled_target(&self, targets: &[(PathBuf, Arc<impl Store>)]) -> usize {
+        let mut stalled_durations = vec![Duration::ZERO; targets.len()];
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let healths: Vec<_> = targets.iter().map(|(_, store)| store.get_health()).collect();
+            for (index, duration) in stalled_durations.iter_mut().enumerate() {
+                let is_stalled = healths[index] == DiskHealth::Stalled;
+                *duration = if is_stalled { *duration + POLL_INTERVAL } else { Duration::ZERO };
+                if duration.as_secs() > self.timeout_seconds.into() && healths.contains(&DiskHealth::Healthy)
+                {
+                    return index;
+                }
+            }
+        }
+    }
+
     /// Returns once a pending target is usable and no disk hangs, because `execve` waits for every thread.
     pub async fn wait_for_answers(&mut self, server: &StorageServer) {
         let mut has_usable_target = false;
@@ -105,5 +146,33 @@ impl PendingTargets {
         command.arg0(arguments.next().unwrap_or_default()).args(arguments);
         command.env(TIMEOUT_VARIABLE, self.timeout_seconds.max(1).saturating_mul(2).to_string());
         anyhow::Error::new(command.exec()).context("cannot restart with the targets that have answered")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_engine::MemoryStore;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_stalled_target_beside_a_healthy_one_ends_a_registration() {
+        let mut pending = PendingTargets { timeout_seconds: DEFAULT_TIMEOUT_SECONDS, threads: Vec::new() };
+        let stores = [MemoryStore::new(1), MemoryStore::new(2)];
+        let mut targets = vec![("first".into(), stores[0].clone()), ("second".into(), stores[1].clone())];
+        for (healths, expected) in [
+            ([DiskHealth::Healthy, DiskHealth::Healthy], None),
+            ([DiskHealth::Stalled, DiskHealth::Stalled], None),
+            ([DiskHealth::Healthy, DiskHealth::Stalled], Some(None)),
+        ] {
+            stores.iter().zip(healths).for_each(|(store, health)| store.set_health(health));
+            let registration = pending.run_registration(&mut targets, std::future::pending::<()>());
+            assert_eq!(tokio::time::timeout(Duration::from_secs(60), registration).await.ok(), expected);
+        }
+        assert!(targets.iter().map(|(directory, _)| directory).eq([Path::new("first")]));
+        assert!(pending.list_directories().eq([Path::new("second")]));
+
+        stores[1].set_health(DiskHealth::Healthy);
+        assert!(join_thread(pending.threads.remove(0).1));
     }
 }
