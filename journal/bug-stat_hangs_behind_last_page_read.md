@@ -1,4 +1,4 @@
-# `ls -l` waits behind a page read that waits for the tier (open)
+# `ls -l` waits behind a page read that waits for the tier
 
 **Found by.** An independent tester (a model).
 
@@ -9,6 +9,8 @@ reader's mount then waited for the whole outage of 20 s.
 waits without a timeout while that page is locked, even if the size is unchanged. Before that function existed, the invalidation waited for
 the same page.
 
-**Fix.** Not fixed. A fix must remove both waits.
+**Fix.** A refresh with the size that the kernel already has makes it touch no page, so it omits both the fetch and the invalidation.
 
-**Test.** The expected-failure test `stat_hangs_behind_last_page_read`.
+**What remains.** By the source, a refresh that changes the size still waits for that read.
+
+**Test.** `page_reads::stat_returns_while_a_page_read_waits_for_the_tier`.

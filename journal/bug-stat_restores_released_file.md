@@ -1,4 +1,4 @@
-# A truncate or a `stat` restores a released file (open)
+# A truncate or a `stat` restores a released file
 
 **Found by.** An independent tester (a model).
 
@@ -9,6 +9,8 @@ truncate or `chmod`, and a `stat` on the first, the file was restored.
 page read waits and the size is unchanged, and that read starts the restore. By the source, every other refresh does so too: for a new link
 count or owner, or after a lost lease.
 
-**Fix.** Not fixed.
+**Fix.** A refresh fetches the last page only if the kernel's size may change, and that of a released file only while a page request is running there.
 
-**Test.** The expected-failure test `stat_restores_released_file`.
+**Cost.** One more query of the size before each such fetch.
+
+**Test.** `page_reads::attribute_changes_do_not_restore_a_file_with_an_open_page_reader`.

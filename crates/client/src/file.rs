@@ -237,6 +237,12 @@ impl File {
         self.get_handle().is_ok_and(|handle| handle.file.has_many_writers())
     }
 
+    /// Returns whether a read would start a restore from the archive tier.
+    #[doc(hidden)]
+    pub async fn is_released(&self) -> Result<bool> {
+        self.get_handle()?.file.is_released().await
+    }
+
     /// Returns `length` bytes, or fewer at the end of the file.
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
         self.read_vectored_at(offset, length).await.map(ByteChain::into_bytes)

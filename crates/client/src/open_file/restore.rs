@@ -9,6 +9,10 @@ use super::view::LayoutView;
 use crate::Result;
 
 impl OpenFile {
+    pub(crate) async fn is_released(self: &Arc<Self>) -> Result<bool> {
+        Ok(self.query_layout_and_size().await?.0.is_released)
+    }
+
     /// Returns whether `view` is released and has data at or after `offset`. The caller must then start again,
     /// with the objects of the restore.
     pub(super) async fn restore_if_released(

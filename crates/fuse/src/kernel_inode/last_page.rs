@@ -34,9 +34,17 @@ pub(super) struct LastPage {
 impl KernelInode {
     /// Precedes a refresh to `size`. Slow data delays that refresh only if a read could block it.
     pub(super) async fn fetch_last_page(&self, size: u64) -> Option<Arc<LastPage>> {
+        if self.state.lock().has_applied_size(size) {
+            return None;
+        }
         let (reader, page_size) = (self.pages.lock().last_reader.upgrade()?, rustix::param::page_size());
         let start = size - size % page_size as u64;
+        let has_locked_page = || self.pages.lock().locked_ranges.iter().any(|locked| locked.end > start);
         let mut fetch = std::pin::pin!(async {
+            // Only a program's read may start a restore.
+            if !has_locked_page() && reader.file.is_released().await.ok()? {
+                return None;
+            }
             self.wait_for_deferred_pages(start..size).await;
             let loss_count = reader.file.get_page_loss_count();
             let page = Arc::new(LastPage {
@@ -52,7 +60,7 @@ impl KernelInode {
         });
         loop {
             let result = timeout(PARK_TIMEOUT, &mut fetch).await;
-            if result.is_ok() || self.pages.lock().locked_ranges.iter().all(|locked| locked.end <= start) {
+            if result.is_ok() || !has_locked_page() {
                 return result.ok().flatten();
             }
         }

@@ -370,10 +370,11 @@ impl Connection {
         let OwnCall { id, inode, mut attributes, refresh } = self.find_own_call(name)?;
         let size = inode.upgrade().and_then(|inode| {
             let mut state = inode.state.lock();
-            refresh
-                .upgrade()
-                .and_then(|_| state.get_refresh_size(attributes.size))
-                .inspect(|size| state.begin_truncation(id, *size))
+            refresh.upgrade().and_then(|_| state.get_refresh_size(attributes.size)).inspect(|size| {
+                if !state.has_applied_size(*size) {
+                    state.begin_truncation(id, *size);
+                }
+            })
         });
         match size {
             Some(size) => attributes.size = size,

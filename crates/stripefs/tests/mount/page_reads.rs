@@ -1,14 +1,15 @@
 //! Reads of a file's last page, which wait for the kernel's size while other calls wait for that page.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::IoSlice;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::thread;
 use std::time::Duration;
 
 use rustix::io::{ReadWriteFlags, pwritev2};
 use stripefs_protocol::timing::PAGE_LEASE_DURATION;
 
+use crate::fixture::CommandRunner;
 use crate::support::*;
 use crate::system_calls::*;
 
@@ -113,4 +114,45 @@ fn opens_in_the_root_directory_end_while_the_size_is_first_inflated() {
     drop(pause);
     wait_until("all opens have returned", || openers.iter().all(|opener| opener.is_finished()));
     openers.into_iter().for_each(|opener| drop(opener.join().unwrap()));
+}
+
+fn release_file(cluster: &TestCluster) {
+    for command in ["archive", "release"] {
+        cluster.run_command(&format!("{command} stripefs:/file"));
+    }
+}
+
+#[test]
+fn attribute_changes_do_not_restore_a_file_with_an_open_page_reader() {
+    let cluster = start_cluster(2);
+    let path = cluster.get_path(0, "file");
+    drop(create_file(&path));
+    let reader = File::open(cluster.get_path(1, "file")).unwrap();
+    read_with_sendfile(&reader, 0, 1);
+    release_file(&cluster);
+    std::fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
+    assert_eq!(reader.metadata().unwrap().permissions().mode() & 0o777, 0o640);
+    open_file(&path).set_len(100).unwrap();
+    assert_eq!(reader.metadata().unwrap().len(), 100);
+    assert_eq!(cluster.query_json("archive-state stripefs:/file")["residency"], "released");
+}
+
+#[test]
+fn stat_returns_while_a_page_read_waits_for_the_tier() {
+    let cluster = start_cluster(2);
+    let [remote_path, path] = [0, 1].map(|mount_index| cluster.get_path(mount_index, "file"));
+    std::fs::write(&remote_path, b"data").unwrap();
+    release_file(&cluster);
+    let hidden_directory = cluster.get_tier_directory().with_extension("hidden");
+    std::fs::rename(cluster.get_tier_directory(), &hidden_directory).unwrap();
+    let file = File::open(&path).unwrap();
+    let reader = thread::spawn(move || read_with_sendfile(&file, 0, 4));
+    wait_until("the page read has started the restore", || {
+        cluster.query_json("archive-state stripefs:/file")["residency"] != "released"
+    });
+    std::fs::set_permissions(&remote_path, Permissions::from_mode(0o640)).unwrap();
+    let stat = thread::spawn(move || std::fs::metadata(path).unwrap().permissions().mode() & 0o777);
+    wait_until("stat has returned", || stat.is_finished());
+    std::fs::rename(hidden_directory, cluster.get_tier_directory()).unwrap();
+    assert_eq!((stat.join().unwrap(), reader.join().unwrap()), (0o640, b"data".to_vec()));
 }

@@ -79,6 +79,11 @@ impl CacheState {
         self.needs_lock = true;
     }
 
+    /// Returns whether the kernel has `size` already, so that a reply with it touches no page.
+    pub(crate) fn has_applied_size(&self, size: u64) -> bool {
+        self.has_size(size) && self.unapplied_reply.is_none()
+    }
+
     /// Returns since when the kernel has refused a lower size, if a size change that has its reply may be the cause.
     pub(crate) fn find_blocking_size_change(&self) -> Option<Instant> {
         self.answered_size_change?.refusal_time
