@@ -12,14 +12,17 @@ A read that would fill such bytes first waits up to 0.1 s for the inode lock, so
 
 Filling those bytes with zeros was rejected: a mapping would then miss writes that have returned.
 
-**What remains.** A reviewer still lost 5% of the records with the truncating process at nice 19 on a busy CPU (`preempted_truncate_zeroes_remote_write`), and 3 of 13,000 at normal priority on a loaded
+**Preempted truncates.** A reviewer still lost 5% of the records with the truncating process at nice 19 on a busy CPU (`preempted_truncate_zeroes_remote_write`), and 3 of 13,000 at normal priority on a loaded
 machine. Steps of 1,088 bytes under `SCHED_IDLE` lost 7 of 101.
 
 In a trace, the kernel had the new size, a read filled the page with the record, and a write-back 0.3 s later had zeros there. So the truncate apparently zeroes the old last
 page after it has set the size, which was not checked against the source of Linux 7.3. By then an update has overtaken the reply and replaced the known old size.
 
 **Failed attempt.** Restoring only the bytes that were after the kernel's size when their page was filled still lost 3 of 115 records, since that fill can follow the new size.
-Keeping the old size until the truncate has returned should cover it, but hides more real stores of zeros.
+
+**Second fix.** The mount queries the kernel's size before the reply, and keeps it until the truncate has returned (`write_backs::preempted_truncates_keep_remote_writes`).
+
+**What remains.** Until then, a store of zeros after the old end of that page is ignored.
 
 By the source, a worker that replaces another during such a truncate does not know the old size. That was not reproduced.
 

@@ -374,7 +374,11 @@ impl LockedRequest {
         });
         let (reply, caller) =
             ((attributes.size, (&attributes).into()), (thread_id != 0).then_some(thread_id));
+        let may_zero_dirty_page =
+            self.holder == LockHolder::Truncate && inode.pages.lock().may_have_dirty_pages();
+        let cached_size = if may_zero_dirty_page { Box::pin(inode.query_cached_size()).await } else { None };
         inode.change_state(|state| {
+            state.record_size_before_forced_reply(cached_size);
             state.record_forced_reply(reply, version, caller.map(Writer::Thread), Instant::now())
         });
         Ok(attributes)

@@ -173,6 +173,8 @@ pub(super) struct CacheState {
     /// A forced reply is being prepared, which would undo an update.
     is_frozen: bool,
     unapplied_reply: Option<UnappliedReply>,
+    /// The kernel's size before the latest forced reply, if it was queried. An update that overtakes that reply changes `size`.
+    size_before_forced_reply: Option<u64>,
     pending_probe_count: usize,
     /// The number of announced size changes, and when the latest announcement expires.
     probes: Option<(usize, Instant)>,
@@ -216,6 +218,7 @@ impl CacheState {
             lock_holders: Vec::new(),
             is_frozen: false,
             unapplied_reply: None,
+            size_before_forced_reply: None,
             pending_probe_count: 0,
             probes: None,
             is_probe_cached: false,

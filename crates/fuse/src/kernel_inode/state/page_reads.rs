@@ -68,10 +68,15 @@ impl CacheState {
         }
     }
 
+    /// Precedes [`Self::record_forced_reply`].
+    pub(crate) fn record_size_before_forced_reply(&mut self, cached_size: Option<u64>) {
+        self.size_before_forced_reply = cached_size;
+    }
+
     /// Returns the kernel's old size, if a forced reply raises it and its call may not have returned.
     pub(crate) fn find_forced_growth_offset(&self) -> Option<u64> {
         let ReplyKind::Forced { size, .. } = self.unapplied_reply?.kind else { return None };
-        self.get_min_size().filter(|old_size| *old_size < size)
+        self.size_before_forced_reply.or(self.get_min_size()).filter(|old_size| *old_size < size)
     }
 
     /// Makes the mount take the inode lock, which proves that the calls with a reply have returned.

@@ -143,6 +143,20 @@ fn update_waits_for_a_forced_reply_and_is_repeated_if_it_could_not() {
 }
 
 #[test]
+fn extending_truncate_keeps_its_old_size_until_it_has_returned() {
+    let mut driver = Driver::open(HandleUse::Read, 4);
+    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.state.record_size_before_forced_reply(Some(4));
+    driver.reply_to_truncate(8);
+    driver.change_remotely(8);
+    driver.now += LOCK_TIMEOUT;
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Raise { old_size: 4, size: 8 }]);
+    assert_eq!(driver.state.find_forced_growth_offset(), Some(4));
+    driver.pass_inode_lock();
+    assert_eq!(driver.state.find_forced_growth_offset(), None);
+}
+
+#[test]
 fn concurrent_truncates_delay_stat_and_not_each_other() {
     let mut driver = Driver::open(HandleUse::Write, 4);
     driver.state.add_lock_holder(LockHolder::Truncate);
