@@ -1,4 +1,4 @@
-# `getcwd_keeps_renamed_path` (open)
+# `getcwd` kept the old path after a rename on another mount (fixed in part)
 
 **Found by.** An independent tester (a model).
 
@@ -8,10 +8,15 @@
 
 **Frequency.** 2 of 2 runs. `--control` (another parent) passes. 7b16ad1 has it too.
 
-**Cause (from the source).** crates/fuse/src/operations/moved_directories.rs:161: `find_move` returns `None` if the parent is unchanged, and `KernelEntry` has no name. A lookup of the old name unhashes the entry, so `getcwd` gives `ENOENT` until someone resolves the new name.
+**Cause (from the source).** `find_move` returned `None` if the parent was unchanged, and `KernelEntry` had no name. A lookup of the old name unhashes the entry, so `getcwd` gives `ENOENT` until someone resolves the new name.
 
 **Elsewhere.** A moved ancestor (seen once): in `p/q/r`, after a remote `mv p/q z/q` and a create there, `getcwd` is still `p/q/r`.
 
-**Fix.** Not fixed.
+**Fix.** The mount also records the name of each directory's entry. If the change time is new, it looks that name up, and moves the entry unless the name still leads to the directory.
 
-**Test.** None yet.
+**What remains.** `getcwd` sends no request, so it follows only after a call that checks the renamed directory's permissions. A call in a subdirectory checks no ancestor
+(`getcwd_keeps_renamed_ancestor`). The mount could query all ancestors in each attribute request. That multiplies the requests of a path by its depth, leaves the first `getcwd` wrong, and was not built.
+
+**Cost.** The name of each directory that the kernel caches, and one listing of the parent after a rename.
+
+**Test.** `moved_directories::working_directory_follows_a_rename_within_its_parent`.

@@ -20,12 +20,14 @@ page after it has set the size, which was not checked against the source of Linu
 
 **Failed attempt.** Restoring only the bytes that were after the kernel's size when their page was filled still lost 3 of 115 records, since that fill can follow the new size.
 
-**Second fix.** The mount queries the kernel's size before the reply, and keeps it until the truncate has returned (`write_backs::preempted_truncates_keep_remote_writes`).
+**Second fix.** The mount queries the kernel's size before the reply, and keeps it until the truncate has returned (`extending_truncate_keeps_its_old_size_until_it_has_returned`).
+The reviewer's script lost 12 of 370 records before and 0 of 345 after; under `SCHED_IDLE`, 8 of 138 and 0 of 136.
 
-**What remains.** Until then, a store of zeros after the old end of that page is ignored.
+**What remains.** By the source, if a program stores zeros over another mount's write in that part of the page before the truncate has returned, that store is ignored.
+Its write-back is the same as one with the kernel's zeros.
 
 By the source, a worker that replaces another during such a truncate does not know the old size. That was not reproduced.
 
 **Test.** `write_backs::extending_truncates_keep_remote_writes_to_a_dirty_last_page`, `write_backs::store_of_zero_after_an_extending_truncate_replaces_a_remote_write`.
 
-**Cost.** That wait, and a second fetch of the page.
+**Cost.** That wait, a second fetch of the page, and one call of the mount on itself for each truncate of a mapped file.

@@ -1,6 +1,6 @@
-//! Moves the kernel's entry of a directory that another mount has moved to another parent.
+//! Moves the kernel's entry of a directory that another mount has renamed.
 //!
-//! A directory has one entry, from which the kernel resolves `..` without a request. A lookup of the new name moves
+//! A directory has one entry, from which the kernel answers `..` and `getcwd` without a request. A lookup of the new name moves
 //! it, but fails with `ESTALE` while a rename between directories runs, even the caller's own. The kernel then repeats
 //! the call once. So the mount looks that name up itself, during a permission check that precedes the repetition or `..`.
 
@@ -38,10 +38,12 @@ struct DirectoryMove {
     path: PathBuf,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct KernelEntry {
     parent: FileId,
-    /// That of the directory when its parent was last checked. A rename changes it.
+    /// Is empty if it is unknown. Only the parent is then checked.
+    name: Box<[u8]>,
+    /// That of the directory when its entry was last checked. A rename changes it.
     change_time: Timestamp,
 }
 
@@ -109,7 +111,8 @@ impl FileSystem {
         }
         let (directory, mut state) = (attributes.file, self.directory_entries.lock());
         if state.entries.get(&directory).map_or(!state.has_unknown_entries, |entry| entry.parent == parent) {
-            state.entries.insert(directory, KernelEntry { parent, change_time: attributes.change_time });
+            let entry = KernelEntry { parent, name: name.into(), change_time: attributes.change_time };
+            state.entries.insert(directory, entry);
         } else if can_move_entries(caller) {
             let path = OsStr::from_bytes(name).into();
             state.pending_moves.truncate(MAX_PENDING_MOVE_COUNT - 1);
@@ -135,30 +138,47 @@ impl FileSystem {
         if attributes.kind != FileKind::Directory || attributes.file == FileId::ROOT {
             return;
         }
-        let old_parent = {
+        let old_entry = {
             let entries = &mut self.directory_entries.lock().entries;
             // No directory is its own parent.
-            let unknown_entry = KernelEntry { parent: attributes.file, change_time: Timestamp::default() };
+            let unknown_entry = KernelEntry {
+                parent: attributes.file,
+                name: Box::default(),
+                change_time: Timestamp::default(),
+            };
             let entry = entries.entry(attributes.file).or_insert(unknown_entry);
-            (entry.change_time != attributes.change_time).then_some(entry.parent)
+            (entry.change_time != attributes.change_time).then(|| entry.clone())
         };
-        if let Some(old_parent) = old_parent.filter(|_| can_move_entries(caller)) {
-            Box::pin(self.move_entry(caller, self.find_move(caller, attributes.file, old_parent))).await;
+        if let Some(old_entry) = old_entry.filter(|_| can_move_entries(caller)) {
+            let has_succeeded =
+                Box::pin(self.move_entry(caller, self.find_move(caller, attributes.file, old_entry))).await;
             let entries = &mut self.directory_entries.lock().entries;
-            entries.entry(attributes.file).and_modify(|entry| entry.change_time = attributes.change_time);
+            entries.entry(attributes.file).and_modify(|entry| {
+                entry.change_time = attributes.change_time;
+                // Otherwise each change of the directory would repeat a listing of its parent that has timed out.
+                if !has_succeeded {
+                    entry.name = Box::default();
+                }
+            });
         }
     }
 
-    /// Returns `None` if `directory` is still in `old_parent`, or is moved again meanwhile.
+    /// Returns `None` if `directory` still has `old_entry`, or is moved again meanwhile.
     async fn find_move(
         &self,
         caller: &Caller,
         directory: FileId,
-        old_parent: FileId,
+        old_entry: KernelEntry,
     ) -> stripefs_client::Result<Option<DirectoryMove>> {
         let user = &caller.get_user();
+        if !old_entry.name.is_empty()
+            && let Ok(attributes) = self.client.look_up_name(user, old_entry.parent, &old_entry.name).await
+            && attributes.file == directory
+        {
+            return Ok(None);
+        }
         let parent = self.client.look_up_name(user, directory, b"..").await?.file;
-        if parent == old_parent {
+        if parent == old_entry.parent && old_entry.name.is_empty() {
             return Ok(None);
         }
         let (mut child, mut ancestor, mut path) = (directory, parent, PathBuf::new());
@@ -190,12 +210,12 @@ impl FileSystem {
         }
     }
 
-    /// After a failure the kernel keeps its entry, until another lookup of the new name.
+    /// Returns false after a failure. The kernel then keeps its entry, until another lookup of the new name.
     async fn move_entry(
         &self,
         caller: &Caller,
         find_move: impl Future<Output = stripefs_client::Result<Option<DirectoryMove>>>,
-    ) {
+    ) -> bool {
         let secret_directory = &self.context.connection.secret_directory;
         let run_move = async {
             let Some(new_path) = find_move.await.map_err(io::Error::other)? else { return Ok(()) };
@@ -209,14 +229,15 @@ impl FileSystem {
                     result => break result?,
                 }
             }
-            let entry = KernelEntry { parent: new_path.parent, change_time: Timestamp::default() };
+            let name = new_path.path.file_name().unwrap_or_default().as_bytes().into();
+            let entry = KernelEntry { parent: new_path.parent, name, change_time: Timestamp::default() };
             self.directory_entries.lock().entries.insert(new_path.directory, entry);
             io::Result::Ok(())
         };
-        if let Err(error) =
-            tokio::time::timeout(MOVE_TIMEOUT, run_move).await.unwrap_or_else(|error| Err(error.into()))
-        {
-            tracing::debug!("cannot move the kernel's entry of a directory: {error}");
-        }
+        let result =
+            tokio::time::timeout(MOVE_TIMEOUT, run_move).await.unwrap_or_else(|error| Err(error.into()));
+        result
+            .inspect_err(|error| tracing::debug!("cannot move the kernel's entry of a directory: {error}"))
+            .is_ok()
     }
 }

@@ -1,4 +1,4 @@
-//! Directories that another mount has moved to another parent.
+//! Directories that another mount has renamed.
 
 use std::fs;
 
@@ -38,6 +38,23 @@ fn parent_of_the_working_directory_follows_a_rename_on_another_mount() {
         fs::rename(cluster.get_path(1, "old/job"), cluster.get_path(1, "new/nested/moved")).unwrap();
         assert_eq!(fs::read_to_string("../name").unwrap(), "new/nested");
         assert!(std::env::current_dir().unwrap().ends_with("new/nested/moved"));
+    });
+}
+
+#[test]
+fn working_directory_follows_a_rename_within_its_parent() {
+    run_with_cluster("defaults", |cluster| {
+        fs::create_dir(cluster.get_path(1, "first")).unwrap();
+        std::env::set_current_dir(cluster.get_path(0, "first")).unwrap();
+        for (old_name, new_name, resolves_old_name) in [("first", "second", false), ("second", "third", true)]
+        {
+            fs::rename(cluster.get_path(1, old_name), cluster.get_path(1, new_name)).unwrap();
+            fs::create_dir(cluster.get_path(1, old_name)).unwrap();
+            // That lookup makes the kernel unhash the entry of the working directory.
+            assert!(!resolves_old_name || cluster.get_path(0, old_name).is_dir());
+            assert!(!fs::exists("missing").unwrap());
+            assert_eq!(std::env::current_dir().unwrap().file_name().unwrap(), new_name);
+        }
     });
 }
 
