@@ -139,18 +139,41 @@ impl Client {
 
     /// Removes an entry that is not a directory. Open handles on any client keep working.
     pub async fn unlink_file(&self, user: &User, parent: FileId, name: &[u8]) -> Result<()> {
-        self.remove_entry(user, parent, name, false).await
+        self.remove_entry(user, parent, name, false, None).await
     }
 
     /// Removes an empty directory.
     pub async fn remove_directory(&self, user: &User, parent: FileId, name: &[u8]) -> Result<()> {
-        self.remove_entry(user, parent, name, true).await
+        self.remove_entry(user, parent, name, true, None).await
     }
 
-    async fn remove_entry(&self, user: &User, parent: FileId, name: &[u8], is_directory: bool) -> Result<()> {
+    /// Like [`Self::remove_directory`], but fails with `StaleHandle` if `directory` would still exist afterwards.
+    #[doc(hidden)]
+    pub async fn remove_expected_directory(
+        &self,
+        user: &User,
+        parent: FileId,
+        name: &[u8],
+        directory: Option<FileId>,
+    ) -> Result<()> {
+        self.remove_entry(user, parent, name, true, directory).await
+    }
+
+    async fn remove_entry(
+        &self,
+        user: &User,
+        parent: FileId,
+        name: &[u8],
+        is_directory: bool,
+        expected_directory: Option<FileId>,
+    ) -> Result<()> {
         let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Unlink, parent);
         let request = Unlink { id, user: user.clone(), parent, name: name.into(), is_directory };
-        self.context.change_leased_files(NamespaceChange::Unlink(request)).await.map(drop)
+        let change = match expected_directory {
+            Some(directory) => NamespaceChange::RemoveDirectory(request, directory),
+            None => NamespaceChange::Unlink(request),
+        };
+        self.context.change_leased_files(change).await.map(drop)
     }
 
     /// Renames an entry atomically.
@@ -163,10 +186,28 @@ impl Client {
         new_name: &[u8],
         mode: RenameMode,
     ) -> Result<()> {
+        self.rename_over_expected_directory(user, (old_parent, old_name), (new_parent, new_name), mode, None)
+            .await
+    }
+
+    /// Like [`Self::rename_entry`], but fails with `StaleHandle` if `directory` would still exist afterwards.
+    #[doc(hidden)]
+    pub async fn rename_over_expected_directory(
+        &self,
+        user: &User,
+        (old_parent, old_name): (FileId, &[u8]),
+        (new_parent, new_name): (FileId, &[u8]),
+        mode: RenameMode,
+        directory: Option<FileId>,
+    ) -> Result<()> {
         let (user, old_name, new_name) = (user.clone(), old_name.into(), new_name.into());
         let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Rename, old_parent);
         let request = Rename { id, user, old_parent, old_name, new_parent, new_name, mode };
-        self.context.change_leased_files(NamespaceChange::Rename(request)).await.map(drop)
+        let change = match directory {
+            Some(directory) => NamespaceChange::ReplaceDirectory(request, directory),
+            None => NamespaceChange::Rename(request),
+        };
+        self.context.change_leased_files(change).await.map(drop)
     }
 
     /// Returns the target of a symbolic link.

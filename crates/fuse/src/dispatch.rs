@@ -223,8 +223,7 @@ impl Filesystem for Dispatcher {
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
         run!(self, request, reply, |file_system, caller| {
-            let user = caller.get_user();
-            file_system.client.remove_directory(&user, to_file_id(parent), &name).await.map_err(to_errno)
+            file_system.remove_directory(caller, to_file_id(parent), &name).await
         });
     }
 
@@ -235,7 +234,7 @@ impl Filesystem for Dispatcher {
         let (old_name, new_name) = (copy_name(old_name), copy_name(new_name));
         run!(self, request, reply, |file_system, caller| {
             let (old, new) = ((to_file_id(old_parent), &*old_name), (to_file_id(new_parent), &*new_name));
-            file_system.rename(&caller.get_user(), old, new, flags).await
+            file_system.rename(caller, old, new, flags).await
         });
     }
 

@@ -72,8 +72,12 @@ fn check_namespace_request(request: &NamespaceRequest) -> Result {
         NamespaceRequest::Lookup(Lookup { name, .. })
         | NamespaceRequest::Link(Link { name, .. })
         | NamespaceRequest::Unlink(Unlink { name, .. })
+        | NamespaceRequest::RemoveDirectory(RemoveDirectory(Unlink { name, .. }, _))
         | NamespaceRequest::GetExtendedAttribute(GetExtendedAttribute { name, .. }) => check_name(name),
-        NamespaceRequest::Rename(request) => check_name(&request.old_name).and(check_name(&request.new_name)),
+        NamespaceRequest::Rename(request)
+        | NamespaceRequest::ReplaceDirectory(ReplaceDirectory(request, _)) => {
+            check_name(&request.old_name).and(check_name(&request.new_name))
+        }
         NamespaceRequest::Create(request) => check_create(request),
         NamespaceRequest::FindFiles(request) => {
             check_limit("server range count", request.filter.servers.len(), MAX_LIST_LENGTH)

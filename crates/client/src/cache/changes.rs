@@ -118,8 +118,8 @@ impl Context {
         };
         let (kept_file, removed_files) = match change {
             NamespaceChange::Create(_) => (None, [None, None]),
-            NamespaceChange::Unlink(_) => (None, [find_file(0), None]),
-            NamespaceChange::Rename(_) => match find_file(0) {
+            NamespaceChange::Unlink(_) | NamespaceChange::RemoveDirectory(..) => (None, [find_file(0), None]),
+            NamespaceChange::Rename(_) | NamespaceChange::ReplaceDirectory(..) => match find_file(0) {
                 // A directory's `..` changes too.
                 Some(file) if state.directories.contains_key(&file) => (None, [Some(file), find_file(1)]),
                 file => (file, [None, find_file(1)]),
@@ -154,6 +154,12 @@ impl Context {
                 }
                 NamespaceChange::Unlink(request) => self.send_change(id, request).await?,
                 NamespaceChange::Rename(request) => self.send_change(id, request).await?,
+                NamespaceChange::RemoveDirectory(request, directory) => {
+                    self.send_change(id, RemoveDirectory(request, directory)).await?
+                }
+                NamespaceChange::ReplaceDirectory(request, directory) => {
+                    self.send_change(id, ReplaceDirectory(request, directory)).await?
+                }
                 NamespaceChange::SetAttributes(request) => {
                     changed.attributes = Some(self.send_change(id, request).await?)
                 }

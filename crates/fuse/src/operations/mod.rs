@@ -12,6 +12,7 @@ mod namespace;
 mod open;
 mod position;
 mod privileges;
+mod recent_lookups;
 mod recovery;
 mod unfinished_requests;
 
@@ -54,6 +55,7 @@ pub(crate) struct FileSystem {
     files: HandleTable<OpenFile, FileRecord>,
     directories: HandleTable<directory::OpenDirectory, directory::DirectoryRecord>,
     directory_entries: Mutex<moved_directories::DirectoryEntries>,
+    recent_lookups: Mutex<recent_lookups::RecentLookups>,
     open_directories: Mutex<acl_cache::OpenDirectories>,
     pub(crate) kernel_permissions: kernel_permissions::KernelPermissions,
     inodes: Mutex<InodeTable>,
@@ -80,6 +82,7 @@ impl FileSystem {
             files: HandleTable::default(),
             directories: HandleTable::default(),
             directory_entries: Mutex::default(),
+            recent_lookups: Mutex::default(),
             open_directories: Mutex::default(),
             kernel_permissions: Default::default(),
             inodes: Mutex::default(),
@@ -95,6 +98,7 @@ impl FileSystem {
     }
 
     pub(crate) async fn get_attributes(&self, caller: &Caller, file: FileId) -> Result<FileAttr> {
+        self.recent_lookups.lock().record_attribute_request(caller.thread_id);
         if file == SECRET_DIRECTORY {
             return Ok(SecretDirectory::get_attributes());
         }

@@ -1,9 +1,10 @@
 //! Changes of names and attributes that need more than one library call's arguments.
 
 use fuser::{Errno, FileAttr, FileHandle, RenameFlags};
-use stripefs_client::{AttributeChanges, Attributes, FileId, FileKind, RenameMode, TimeChange, User};
+use stripefs_client::{AttributeChanges, Attributes, FileId, FileKind, RenameMode, TimeChange};
 use stripefs_layout::MAX_FILE_SIZE;
 
+use super::recent_lookups::Lookup;
 use super::{FileSystem, Result};
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::kernel_inode::{ChangeExtent, LockHolder, LockedRequest, SECRET_DIRECTORY};
@@ -27,9 +28,27 @@ impl FileSystem {
             Some(result) => result,
             None => self.client.look_up_name(&caller.get_user(), parent, name).await,
         };
+        let file = result.as_ref().ok().map(|attributes| (attributes.file, attributes.kind));
+        let lookup = Lookup { parent, name: name.into(), result: file };
+        let source = self.recent_lookups.lock().record_lookup(caller.thread_id, lookup);
         let attributes = result.map_err(to_errno)?;
+        if let Some(source) = source
+            && !Box::pin(self.is_second_link(caller, &source, &attributes)).await
+        {
+            // Another mount has moved the source to the target. The kernel repeats the `rename` after this error.
+            return Err(Errno::ESTALE);
+        }
         self.record_entry(caller, parent, name, &attributes);
         self.prepare_reply(&attributes, !connection.secret_directory.is_open()).await
+    }
+
+    /// Returns whether the name of `source` is still another hard link of `target`.
+    async fn is_second_link(&self, caller: &Caller, source: &Lookup, target: &Attributes) -> bool {
+        if target.kind == FileKind::Directory || target.link_count < 2 {
+            return false;
+        }
+        let result = self.client.look_up_name(&caller.get_user(), source.parent, &source.name).await;
+        result.is_ok_and(|attributes| attributes.file == target.file)
     }
 
     pub(crate) async fn set_attributes(
@@ -123,9 +142,17 @@ impl FileSystem {
         Ok(to_fuse_attributes(&attributes))
     }
 
+    pub(crate) async fn remove_directory(&self, caller: &Caller, parent: FileId, name: &[u8]) -> Result<()> {
+        let directory = self.recent_lookups.lock().find_directory(caller.thread_id, parent, name);
+        self.client
+            .remove_expected_directory(&caller.get_user(), parent, name, directory)
+            .await
+            .map_err(to_errno)
+    }
+
     pub(crate) async fn rename(
         &self,
-        user: &User,
+        caller: &Caller,
         (old_parent, old_name): (FileId, &[u8]),
         (new_parent, new_name): (FileId, &[u8]),
         flags: RenameFlags,
@@ -136,8 +163,16 @@ impl FileSystem {
             _ if flags.is_empty() => RenameMode::Replace,
             _ => return Err(Errno::EINVAL),
         };
+        let directory = self.recent_lookups.lock().find_directory(caller.thread_id, new_parent, new_name);
+        let directory = directory.filter(|_| mode == RenameMode::Replace);
         self.client
-            .rename_entry(user, old_parent, old_name, new_parent, new_name, mode)
+            .rename_over_expected_directory(
+                &caller.get_user(),
+                (old_parent, old_name),
+                (new_parent, new_name),
+                mode,
+                directory,
+            )
             .await
             .map_err(to_errno)
     }

@@ -47,6 +47,8 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | Namespace::Link(Link { user, .. })
             | Namespace::Unlink(Unlink { user, .. })
             | Namespace::Rename(Rename { user, .. })
+            | Namespace::RemoveDirectory(RemoveDirectory(Unlink { user, .. }, _))
+            | Namespace::ReplaceDirectory(ReplaceDirectory(Rename { user, .. }, _))
             | Namespace::FindFiles(FindFiles { user, .. })
             | Namespace::GetPrivileges(GetPrivileges { user, .. })
             | Namespace::GetQuotas(GetQuotas { user, .. })
@@ -66,6 +68,8 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             match change {
                 NamespaceChange::Create(Create { user, .. })
                 | NamespaceChange::Rename(Rename { user, .. })
+                | NamespaceChange::RemoveDirectory(Unlink { user, .. }, _)
+                | NamespaceChange::ReplaceDirectory(Rename { user, .. }, _)
                 | NamespaceChange::SetAttributes(SetAttributes { user, .. })
                 | NamespaceChange::Unlink(Unlink { user, .. }) => Some(user),
             }

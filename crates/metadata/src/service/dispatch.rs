@@ -183,6 +183,14 @@ impl Leader {
                 encode_response::<Unlink>(self.remove_name(Change::Unlink(request)).await?)
             }
             Request::Rename(request) => encode_response::<Rename>(self.rename_entry(request).await?),
+            Request::RemoveDirectory(RemoveDirectory(request, directory)) => {
+                encode_response::<RemoveDirectory>(
+                    self.remove_name(Change::RemoveDirectory(request, directory)).await?,
+                )
+            }
+            Request::ReplaceDirectory(ReplaceDirectory(request, directory)) => {
+                encode_response::<ReplaceDirectory>(self.replace_directory(request, directory).await?)
+            }
             Request::SetAttributes(request) => {
                 encode_response::<SetAttributes>(self.set_attributes(request).await?)
             }
@@ -346,6 +354,12 @@ impl Leader {
 
     pub async fn rename_entry(&self, request: Rename) -> Result<()> {
         self.remove_name(self.prepare_rename(request).await?).await
+    }
+
+    pub async fn replace_directory(&self, request: Rename, directory: FileId) -> Result<()> {
+        // This updates the quotas. Its command differs from `Rename` only if the target is a regular file.
+        self.prepare_rename(request.clone()).await?;
+        self.remove_name(Change::ReplaceDirectory(request, directory)).await
     }
 
     pub async fn set_attributes(&self, request: SetAttributes) -> Result<Attributes> {

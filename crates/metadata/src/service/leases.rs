@@ -56,11 +56,13 @@ impl Conflicts {
     /// Has no wildcard arm, so that a new command cannot bypass the leases.
     pub fn from_change(change: &Change) -> Option<Self> {
         let (file, names) = match change {
-            Change::Create(Create { parent, name, .. }) | Change::Unlink(Unlink { parent, name, .. }) => {
+            Change::Create(Create { parent, name, .. }) | Change::Unlink(Unlink { parent, name, .. })
+            | Change::RemoveDirectory(Unlink { parent, name, .. }, _) => {
                 (None, vec![(*parent, name.clone())])
             }
             Change::Link(Link { file, parent, name, .. }) => (Some(*file), vec![(*parent, name.clone())]),
-            Change::Rename(request) | Change::RenameOverClosedFile(request, _) => {
+            Change::Rename(request) | Change::RenameOverClosedFile(request, _)
+            | Change::ReplaceDirectory(request, _) => {
                 let Rename { old_parent, old_name, new_parent, new_name, .. } = request;
                 (None, vec![(*old_parent, old_name.clone()), (*new_parent, new_name.clone())])
             }
@@ -100,7 +102,11 @@ impl Conflicts {
             names,
             removes_names: matches!(
                 change,
-                Change::Unlink(_) | Change::Rename(_) | Change::RenameOverClosedFile(..)
+                Change::Unlink(_)
+                    | Change::Rename(_)
+                    | Change::RenameOverClosedFile(..)
+                    | Change::RemoveDirectory(..)
+                    | Change::ReplaceDirectory(..)
             ),
             request: change.get_request_id(),
         })
@@ -248,7 +254,9 @@ impl Leader {
         self.leases.table.lock().begin_change(&files);
         self.wait_for_recalls(&files, request.map(Exemption::Request)).await;
         let remembered_file = match &change {
-            Change::Rename(request) | Change::RenameOverClosedFile(request, _) => {
+            Change::Rename(request)
+            | Change::RenameOverClosedFile(request, _)
+            | Change::ReplaceDirectory(request, _) => {
                 self.remember_replaced_file(request.new_parent, &request.new_name)
             }
             _ => None,

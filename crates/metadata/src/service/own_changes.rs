@@ -37,6 +37,12 @@ impl Leader {
             }
             NamespaceChange::Unlink(request) => self.remove_name(Change::Unlink(request)).await?,
             NamespaceChange::Rename(request) => self.rename_entry(request).await?,
+            NamespaceChange::RemoveDirectory(request, directory) => {
+                self.remove_name(Change::RemoveDirectory(request, directory)).await?
+            }
+            NamespaceChange::ReplaceDirectory(request, directory) => {
+                self.replace_directory(request, directory).await?
+            }
             NamespaceChange::SetAttributes(request) => {
                 changed.attributes = Some(self.set_attributes(request).await?)
             }

@@ -33,7 +33,10 @@ fn get_actors(request: &MetadataRequest) -> (Option<SessionId>, Option<LeaseHold
         Lease(LeaseRequest::ChangeLeasedFiles(ChangeLeasedFiles { holder, change, .. })) => match change {
             NamespaceChange::Create(create) => (get_opening_session(create), Some(*holder)),
             NamespaceChange::SetAttributes(request) => (request.lock_session, Some(*holder)),
-            NamespaceChange::Unlink(_) | NamespaceChange::Rename(_) => (None, Some(*holder)),
+            NamespaceChange::Unlink(_)
+            | NamespaceChange::Rename(_)
+            | NamespaceChange::RemoveDirectory(..)
+            | NamespaceChange::ReplaceDirectory(..) => (None, Some(*holder)),
         },
         Namespace(_) | Layout(_) | Session(_) | Lease(_) | Server(_) | Administration(_) | Relay(_)
         | Deadline(_) => (None, None),

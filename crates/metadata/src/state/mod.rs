@@ -105,6 +105,10 @@ pub(crate) enum Change {
     /// Adds to the time since the last sweep, and returns whether the next one is due.
     AdvanceSweepTimer(Duration),
     FenceWriters(FileId),
+    /// Like `Unlink`, but fails with `StaleHandle` if the directory would still exist afterwards.
+    RemoveDirectory(Unlink, FileId),
+    /// Like `Rename`, with the condition of `RemoveDirectory`.
+    ReplaceDirectory(Rename, FileId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,9 +130,9 @@ impl Change {
     fn is_limited_by_quotas(&self) -> bool {
         match self {
             Self::Create(_) => true,
-            Self::Rename(request) | Self::RenameOverClosedFile(request, _) => {
-                request.old_parent != request.new_parent
-            }
+            Self::Rename(request)
+            | Self::RenameOverClosedFile(request, _)
+            | Self::ReplaceDirectory(request, _) => request.old_parent != request.new_parent,
             Self::SetAttributes(request) => request.changes.uid.is_some() || request.changes.gid.is_some(),
             _ => false,
         }
@@ -136,8 +140,12 @@ impl Change {
 
     fn list_removed_names(&self) -> Vec<(FileId, Name)> {
         match self {
-            Self::Unlink(request) => vec![(request.parent, request.name.clone())],
-            Self::Rename(request) | Self::RenameOverClosedFile(request, _) => {
+            Self::Unlink(request) | Self::RemoveDirectory(request, _) => {
+                vec![(request.parent, request.name.clone())]
+            }
+            Self::Rename(request)
+            | Self::RenameOverClosedFile(request, _)
+            | Self::ReplaceDirectory(request, _) => {
                 vec![
                     (request.old_parent, request.old_name.clone()),
                     (request.new_parent, request.new_name.clone()),
@@ -153,6 +161,8 @@ impl Change {
             | Self::Link(Link { id, .. })
             | Self::Unlink(Unlink { id, .. })
             | Self::Rename(Rename { id, .. })
+            | Self::RemoveDirectory(Unlink { id, .. }, _)
+            | Self::ReplaceDirectory(Rename { id, .. }, _)
             | Self::RenameOverClosedFile(Rename { id, .. }, _)
             | Self::SetAttributes(SetAttributes { id, .. })
             | Self::SetExtendedAttribute(SetExtendedAttribute { id, .. })
@@ -237,6 +247,13 @@ fn encode_response<T: Serialize>(result: Result<T, impl Into<Failure>>) -> Resul
     result.map(|response| encode_value(&response).into()).map_err(Into::into)
 }
 
+fn check_deleted(view: &dyn View, directory: FileId) -> Result<()> {
+    match tables::INODES.get_row(view, &directory)? {
+        Some(_) => Err(FileError::StaleHandle.into()),
+        None => Ok(()),
+    }
+}
+
 /// Returns the encoded response, and clears `is_final` if the request is to be tried again.
 fn apply_change(
     transaction: &mut dyn Transaction,
@@ -259,6 +276,14 @@ fn apply_change(
         Change::Unlink(request) => encode_response(namespace::unlink_file(transaction, &request, now)),
         Change::Rename(request) | Change::RenameOverClosedFile(request, _) => {
             encode_response(namespace::rename_file(transaction, &request, now))
+        }
+        Change::RemoveDirectory(request, directory) => {
+            let orphan = namespace::unlink_file(transaction, &request, now)?;
+            encode_response(check_deleted(transaction, directory).map(|()| orphan))
+        }
+        Change::ReplaceDirectory(request, directory) => {
+            let orphan = namespace::rename_file(transaction, &request, now)?;
+            encode_response(check_deleted(transaction, directory).map(|()| orphan))
         }
         Change::SetAttributes(request) => {
             if let Some(session) = request.lock_session {

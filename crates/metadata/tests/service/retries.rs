@@ -50,6 +50,34 @@ async fn a_delayed_duplicate_repeats_its_first_result() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn removal_of_an_expected_directory_fails_while_that_has_another_name() {
+    let fixture = Fixture::start();
+    let moved = fixture.create_directory(ROOT, "moved").await;
+    let source = fixture.create_directory(ROOT, "source").await;
+    let target = fixture.create_directory(ROOT, "target").await;
+    let build_rename = || Rename {
+        id: fixture.allocate_id(),
+        user: build_user(0),
+        old_parent: ROOT,
+        old_name: build_name("source"),
+        new_parent: ROOT,
+        new_name: build_name("target"),
+        mode: RenameMode::Replace,
+    };
+    assert_refused(fixture.call(ReplaceDirectory(build_rename(), moved)).await, FileError::StaleHandle);
+    let refused =
+        RemoveDirectory(Unlink { is_directory: true, ..fixture.build_unlink(ROOT, "target") }, moved);
+    assert_refused(fixture.call(refused.clone()).await, FileError::StaleHandle);
+
+    let removal = Unlink { is_directory: true, ..fixture.build_unlink(ROOT, "moved") };
+    fixture.call(RemoveDirectory(removal, moved)).await.unwrap();
+    assert_refused(fixture.call(refused).await, FileError::StaleHandle);
+    assert_eq!(fixture.look_up_name(ROOT, "target").await.unwrap().file, target);
+    fixture.call(ReplaceDirectory(build_rename(), moved)).await.unwrap();
+    assert_eq!(fixture.look_up_name(ROOT, "target").await.unwrap().file, source);
+}
+
+#[tokio::test(start_paused = true)]
 async fn replies_above_a_watermark_are_bounded() {
     let fixture = Fixture::start();
     let send_request = |number, watermark| {

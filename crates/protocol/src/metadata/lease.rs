@@ -97,6 +97,9 @@ pub enum NamespaceChange {
     Unlink(Unlink),
     Rename(Rename),
     SetAttributes(SetAttributes),
+    /// See [`super::RemoveDirectory`].
+    RemoveDirectory(Unlink, FileId),
+    ReplaceDirectory(Rename, FileId),
 }
 
 /// Makes `change` without waiting for the sender's own leases, which it has suspended.
@@ -139,6 +142,8 @@ impl NamespaceChange {
             Self::Create(Create { id, .. })
             | Self::Unlink(Unlink { id, .. })
             | Self::Rename(Rename { id, .. })
+            | Self::RemoveDirectory(Unlink { id, .. }, _)
+            | Self::ReplaceDirectory(Rename { id, .. }, _)
             | Self::SetAttributes(SetAttributes { id, .. }) => *id,
         }
     }
@@ -146,10 +151,13 @@ impl NamespaceChange {
     /// Returns the directory and the name of each entry that it changes, a rename's old one first.
     pub fn list_names(&self) -> Vec<(FileId, Name)> {
         match self {
-            Self::Create(Create { parent, name, .. }) | Self::Unlink(Unlink { parent, name, .. }) => {
+            Self::Create(Create { parent, name, .. })
+            | Self::Unlink(Unlink { parent, name, .. })
+            | Self::RemoveDirectory(Unlink { parent, name, .. }, _) => {
                 vec![(*parent, name.clone())]
             }
-            Self::Rename(Rename { old_parent, old_name, new_parent, new_name, .. }) => {
+            Self::Rename(Rename { old_parent, old_name, new_parent, new_name, .. })
+            | Self::ReplaceDirectory(Rename { old_parent, old_name, new_parent, new_name, .. }, _) => {
                 vec![(*old_parent, old_name.clone()), (*new_parent, new_name.clone())]
             }
             Self::SetAttributes(_) => Vec::new(),

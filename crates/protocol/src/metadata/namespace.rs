@@ -36,6 +36,8 @@ define_requests! {
         FindFiles => Vec<FoundEntry>,
         GetQuotas => super::QuotaReport,
         GetPrivileges => Privileges,
+        RemoveDirectory => (),
+        ReplaceDirectory => (),
     }
 }
 
@@ -286,6 +288,14 @@ pub struct Rename {
     pub new_name: Name,
     pub mode: RenameMode,
 }
+
+/// An [`Unlink`] that fails with `StaleHandle` if the directory with this ID would still exist afterwards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveDirectory(pub Unlink, pub FileId);
+
+/// A [`Rename`] with the condition of [`RemoveDirectory`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplaceDirectory(pub Rename, pub FileId);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadLink {

@@ -1,0 +1,107 @@
+//! Records each thread's latest lookups, on which the kernel acts although another mount may have changed those names since.
+//!
+//! `rename` returns 0 without a request if both names resolve to one file. `rmdir` and `rename` mark the directory that
+//! they have looked up as deleted.
+
+use rustc_hash::FxHashMap;
+use stripefs_client::{FileId, FileKind};
+
+/// A thread's record outlasts the lookups of at least this many other threads.
+const GENERATION_THREAD_COUNT: usize = 8192;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Lookup {
+    pub(super) parent: FileId,
+    pub(super) name: Box<[u8]>,
+    /// Is `None` if the lookup has failed.
+    pub(super) result: Option<(FileId, FileKind)>,
+}
+
+impl Lookup {
+    fn has_name(&self, parent: FileId, name: &[u8]) -> bool {
+        self.parent == parent && *self.name == *name
+    }
+}
+
+struct ThreadLookups {
+    latest: Lookup,
+    /// Is set if `latest` is the target of a `rename`.
+    source: Option<Lookup>,
+    /// The kernel checks a directory's permissions before each name, except between the two last names of a `rename`.
+    has_later_permission_check: bool,
+}
+
+/// Omits the thread ID 0, which all callers outside the mount's PID namespace share.
+#[derive(Default)]
+pub(super) struct RecentLookups {
+    /// By thread ID, the newer generation first. The mount does not learn of a thread's exit.
+    generations: [FxHashMap<u32, ThreadLookups>; 2],
+}
+
+impl RecentLookups {
+    fn find_thread(&mut self, thread_id: u32) -> Option<&mut ThreadLookups> {
+        self.generations.iter_mut().find_map(|threads| threads.get_mut(&thread_id))
+    }
+
+    pub(super) fn record_attribute_request(&mut self, thread_id: u32) {
+        if let Some(thread) = self.find_thread(thread_id) {
+            thread.has_later_permission_check = true;
+        }
+    }
+
+    /// Returns the source of a `rename`, if `latest` is its target and has the same file.
+    pub(super) fn record_lookup(&mut self, thread_id: u32, latest: Lookup) -> Option<Lookup> {
+        if thread_id == 0 {
+            return None;
+        }
+        let previous = self.generations.iter_mut().find_map(|threads| threads.remove(&thread_id));
+        let source = previous.filter(|thread| !thread.has_later_permission_check).and_then(|thread| {
+            // The kernel repeats a lookup that contradicts its cached entry.
+            if thread.latest.has_name(latest.parent, &latest.name) {
+                thread.source
+            } else {
+                Some(thread.latest)
+            }
+        });
+        let alias = source.clone().filter(|source| source.result.is_some() && source.result == latest.result);
+        if self.generations[0].len() >= GENERATION_THREAD_COUNT {
+            self.generations[1] = std::mem::take(&mut self.generations[0]);
+        }
+        self.generations[0]
+            .insert(thread_id, ThreadLookups { latest, source, has_later_permission_check: false });
+        alias
+    }
+
+    /// Returns the directory to which the thread's latest lookup has resolved `name`.
+    pub(super) fn find_directory(&mut self, thread_id: u32, parent: FileId, name: &[u8]) -> Option<FileId> {
+        let latest = &self.find_thread(thread_id)?.latest;
+        let (file, kind) = latest.result?;
+        (kind == FileKind::Directory && latest.has_name(parent, name)).then_some(file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_lookup(name: &[u8]) -> Lookup {
+        Lookup { parent: FileId::ROOT, name: name.into(), result: Some((FileId(7), FileKind::Directory)) }
+    }
+
+    #[test]
+    fn only_lookups_of_one_thread_without_a_permission_check_belong_to_a_rename() {
+        let (mut lookups, source, target) =
+            (RecentLookups::default(), build_lookup(b"old"), build_lookup(b"new"));
+        assert_eq!(lookups.record_lookup(1, source.clone()), None);
+        assert_eq!(lookups.record_lookup(2, target.clone()), None);
+        for _ in 0..2 {
+            assert_eq!(lookups.record_lookup(1, target.clone()), Some(source.clone()));
+        }
+        lookups.record_attribute_request(1);
+        assert_eq!(
+            [b"old", b"new"].map(|name| lookups.find_directory(1, FileId::ROOT, name)),
+            [None, Some(FileId(7))]
+        );
+        assert_eq!(lookups.record_lookup(1, source), None);
+    }
+}
