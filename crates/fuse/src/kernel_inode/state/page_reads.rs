@@ -50,13 +50,12 @@ impl CacheState {
     pub(crate) fn stays_within_file(&self, cached_size: u64, file_size: u64) -> bool {
         !self.is_inflated
             && match self.unapplied_reply.map(|reply| reply.kind) {
-                None | Some(ReplyKind::Seek) => cached_size <= file_size,
+                // No update waits for an earlier worker's reply either. Its caller may be waiting for this page.
+                None | Some(ReplyKind::Seek | ReplyKind::Unknown) => cached_size <= file_size,
                 Some(ReplyKind::Forced { .. }) => {
                     self.find_forced_size().is_some_and(|size| cached_size <= file_size.max(size))
                 }
-                Some(ReplyKind::Extension | ReplyKind::Unknown) => {
-                    !self.is_size_unknown && cached_size <= file_size
-                }
+                Some(ReplyKind::Extension) => !self.is_size_unknown && cached_size <= file_size,
             }
     }
 

@@ -273,6 +273,13 @@ fn next_worker_keeps_the_append_offsets_until_it_passes_the_inode_lock() {
 }
 
 #[test]
+fn page_read_of_a_new_worker_waits_only_for_a_size_that_is_too_large() {
+    let mut state = CacheState::new(None, None);
+    state.forget_kernel_state(Instant::now());
+    assert_eq!([4, 8, 9].map(|cached_size| state.stays_within_file(cached_size, 8)), [true, true, false]);
+}
+
+#[test]
 fn size_rises_under_the_inode_lock_or_makes_the_old_one_ambiguous() {
     let mut driver = Driver::open(HandleUse::Write, 4);
     driver.state.record_unannounced_append();
