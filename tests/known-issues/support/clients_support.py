@@ -24,15 +24,15 @@ def wait_until(condition, timeout=20):
         time.sleep(0.01)
 
 
-def start_mount(cluster, name, options="rw"):
-    """Mount with a client credential. Return the mount point and the supervisor's process ID."""
+def start_mount(cluster, name, options="rw", launcher=()):
+    """Mount with a client credential, through the command `launcher`. Return the mount point and the ID of the started process."""
     mount_point, configuration = f"{cluster.directory}/{name}", f"{cluster.directory}/{name}-configuration"
     os.chmod(cluster.directory, 0o755)
     os.mkdir(mount_point)
     cluster.run_command("credential", "issue", "--role", "client", "--name", name, configuration).check_returncode()
     with open(f"{cluster.directory}/log/{name}.log", "w") as log_file:
         process = subprocess.Popen(
-            [BINARY_PATH, "--cluster", configuration, "mount", "-o", options, mount_point], stdout=log_file, stderr=log_file
+            [*launcher, BINARY_PATH, "--cluster", configuration, "mount", "-o", options, mount_point], stdout=log_file, stderr=log_file
         )
     wait_until(lambda: os.path.ismount(mount_point))
     return mount_point, process.pid
