@@ -17,3 +17,7 @@ counted twice, and gave other files `EDQUOT` (`sparse_overwrite_during_fill_gets
 
 **Not fixed.** Writes into the holes of a sparse file are charged only as the fill proceeds
 (`hole_writes_during_fill_are_not_counted`). Telling them from overwrites needs a map of the backing for each write.
+
+**Tried and rejected.** The primary recorded the written ranges, and compared them with the source's map at each `stat` and `Configure`.
+By a review of its source, a silent source then delayed each of those, and so each failover, by a timeout of 200 ms, after which the count
+still omitted the writes. It also kept filled objects loaded. That is too much risk for an undercharge that ends with the fill.

@@ -123,12 +123,13 @@ impl RestoreAncestry {
         self.0.last().copied()
     }
 
-    /// Returns whether this cluster was restored after that of `other`, and does not descend from it.
-    pub fn has_abandoned(&self, other: &Self) -> bool {
-        other.get_last_restore().is_some_and(|restore| {
-            let may_be_dropped = self.0.len() >= Self::MAX_RESTORE_COUNT && restore < self.0[0];
-            Some(restore) < self.get_last_restore() && !self.0.contains(&restore) && !may_be_dropped
-        })
+    /// Returns whether a restore has led to this cluster from a state that precedes `backup`, whose cluster has `other`.
+    pub fn has_abandoned(&self, other: &Self, backup: BackupId) -> bool {
+        let restore = other.get_last_restore();
+        let (earlier, later) = self.0.split_at(self.0.partition_point(|known| Some(*known) <= restore));
+        let may_be_dropped = later.len() >= Self::MAX_RESTORE_COUNT;
+        let is_ancestor = earlier.last().copied() == restore || may_be_dropped;
+        later.first().is_some_and(|(_, source)| !is_ancestor || *source < backup)
     }
 }
 
@@ -167,6 +168,10 @@ impl MembershipSummary {
         let free_bytes = Self::MAX_SERVER_COUNT.saturating_sub(self.servers.len());
         self.domains.truncate(free_bytes / 2);
         self.rebuilt_targets.truncate(free_bytes - 2 * self.domains.len());
+    }
+
+    pub fn get_domain(&self, server: ServerId) -> u32 {
+        self.domains.get(server.0 as usize).map_or(server.0, |&first_id| first_id.into())
     }
 
     pub fn is_target_rebuilt(&self, target: TargetId) -> bool {

@@ -1,6 +1,6 @@
 //! Makes the records of servers and disks match those that have reported to a restore.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stripefs_consensus::Transaction;
 use stripefs_layout::{Epoch, ServerId, TargetId};
@@ -183,15 +183,30 @@ impl Membership {
         !absent_targets.is_empty() && absent_targets.into_iter().all(|id| summary.is_target_rebuilt(id))
     }
 
+    /// Renames the outdated domains of absent servers, because a repeated restore reads the summary of this state.
+    fn separate_absent_domains(&mut self, reports: &[ServerReport], summary: &MembershipSummary) {
+        let mut last_domains = BTreeMap::<_, BTreeSet<_>>::new();
+        for (id, server) in (0..).map(ServerId).zip(&self.servers.0) {
+            let Some(server) = server else { continue };
+            last_domains.entry(server.failure_domain.clone()).or_default().insert(summary.get_domain(id));
+        }
+        for (id, server) in (0..).map(ServerId).zip(&mut self.servers.0) {
+            if let Some(server) = server
+                && last_domains[&server.failure_domain].len() > 1
+                && reports.iter().all(|report| report.request.server.name != server.name)
+            {
+                server.failure_domain = format!("{}.{}", server.failure_domain, summary.get_domain(id));
+            }
+        }
+    }
+
     /// Runs after all reports are added, while the absent servers and targets have their records of the backup.
     fn count_losses(&mut self, reports: &[ServerReport], absent: &AbsentServers) {
         let summary = find_newest_membership(reports);
         let get_content = |id: u32| summary.and_then(|summary| summary.servers.get(id as usize).copied());
         // Two servers may hold a whole write set unless they shared a domain both at the backup and at the loss.
         let get_domain = |id: u32, server: &ServerRecord| {
-            let last_domain = summary
-                .map(|summary| summary.domains.get(id as usize).map_or(id, |&first_id| first_id.into()));
-            (server.failure_domain.clone(), last_domain)
+            (server.failure_domain.clone(), summary.map(|summary| summary.get_domain(ServerId(id))))
         };
         let mut unrepaired_servers = BTreeSet::new();
         for (id, target) in (0..).map(TargetId).zip(&self.targets.0) {
@@ -258,6 +273,9 @@ pub fn restore_membership(
     };
     reports.iter().try_for_each(|report| membership.add_report(transaction, report))?;
     membership.count_losses(reports, absent);
+    if let Some(summary) = summary {
+        membership.separate_absent_domains(reports, summary);
+    }
 
     let Membership { mut servers, targets, mut disks, .. } = membership;
     for name in absent.lost.iter().chain(&absent.removed) {

@@ -27,7 +27,9 @@ fn build_summary(
         if TargetCounts::load(view, *id)?.referenced_replica_count == 0 {
             let is_removed =
                 servers.get(server_index).is_some_and(|(_, server)| server.state == ServerState::Removed);
-            let is_rebuilt = target.is_lost || is_removed || failed_targets.contains(id);
+            // A restore clears the ID of an absent disk, and drops its references without a rebuild.
+            let is_rebuilt =
+                target.disk != 0 && (target.is_lost || is_removed || failed_targets.contains(id));
             rebuilt_targets[index / 8] |= u8::from(is_rebuilt) << (index % 8);
         } else if let Some(known) = contents.get_mut(server_index) {
             let content = if target.is_lost { ServerContent::Lost } else { ServerContent::Referenced };

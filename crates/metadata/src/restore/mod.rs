@@ -15,7 +15,7 @@ pub use files::RestoredFile;
 use files::{EVIDENCE, EvidenceRow, FileRestorer};
 pub use inventory::{InventoryService, Obstacle};
 use parking_lot::Mutex;
-use stripefs_consensus::{StateBuilder, StoreError, Transaction, decode_row_page};
+use stripefs_consensus::{StateBuilder, StoreError, Transaction, View, decode_row_page};
 use stripefs_controller_state::record::archive::{ArchiveCounters, TierRecord};
 use stripefs_controller_state::record::tables::{
     ARCHIVE_COPIES, Counters, FILES, RESTORE_ANCESTRY, RESTORED_BACKUPS, RETIRED_COPIES, REVOKED_NAMES, TIER,
@@ -94,9 +94,14 @@ fn add_revocations(transaction: &mut dyn Transaction, settings: &[LearnedSetting
     Ok(())
 }
 
+/// Returns the backup that is being restored.
+fn get_backup_id(view: &dyn View) -> Result<BackupId, StoreError> {
+    Ok(RESTORED_BACKUPS.get_row(view, &())?.unwrap_or_default().pop().unwrap_or_default())
+}
+
 /// Call it after the counters are raised.
 fn extend_ancestry(transaction: &mut dyn Transaction) -> Result<()> {
-    let backup = RESTORED_BACKUPS.get_row(transaction, &())?.unwrap_or_default().pop().unwrap_or_default();
+    let backup = get_backup_id(transaction)?;
     let mut ancestry = RESTORE_ANCESTRY.get_row(transaction, &())?.unwrap_or_default();
     ancestry.add_restore(Counters::load(transaction)?.last_epoch, backup);
     RESTORE_ANCESTRY.put_row(transaction, &(), &ancestry);
@@ -140,13 +145,15 @@ impl Restore {
         })
     }
 
-    /// If a later restore has abandoned this backup's cluster, returns the backup from which the disks' cluster was restored.
+    /// If a later restore has abandoned this backup's state, returns the backup from which the disks' cluster was restored.
     pub fn find_superseding_backup(&self, reports: &ServerReports) -> Result<Option<BackupId>, StoreError> {
-        let ancestry = RESTORE_ANCESTRY.get_row(&*self.state.get_view(), &())?.unwrap_or_default();
+        let view = self.state.get_view();
+        let (ancestry, backup) =
+            (RESTORE_ANCESTRY.get_row(&*view, &())?.unwrap_or_default(), get_backup_id(&*view)?);
         let hints = reports.reports.iter().flat_map(|report| &report.hints);
         let newest = hints.map(|hints| &hints.ancestry).max_by_key(|ancestry| ancestry.get_last_restore());
         Ok(newest
-            .filter(|newest| newest.has_abandoned(&ancestry))
+            .filter(|newest| newest.has_abandoned(&ancestry, backup))
             .and_then(|newest| Some(newest.get_last_restore()?.1)))
     }
 

@@ -206,7 +206,9 @@ pub async fn restore_metadata(
             "stripefs: disk {disk:032x} of storage server {name:?} counts as lost; restart the server without it"
         ));
     }
-    let has_unread_copies = !restore_tier(&mut restore, backup_tier, reports.find_tier(), &options).await?;
+    let has_unread_copies =
+        !restore_tier(&mut restore, backup_tier, reports.find_tier(), &options, credential.get_cluster_id())
+            .await?;
     print_diagnostic(format_args!(
         "rebuilding the layouts from {}",
         join_items(reports.list_names().map(escape_text), ", ")

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
-use stripefs_archive::{Archive, CopyReader, Manifest, open_tier};
+use stripefs_archive::{Archive, BackupDirectory, CopyReader, Manifest, open_tier};
 use stripefs_layout::{ArchiveCopyId, FileId};
 use stripefs_metadata::restore::{FoundCopy, Restore};
 use stripefs_protocol::archive::{ArchiveError, TierConfiguration, TierIdentity, TierLocation};
@@ -104,6 +104,22 @@ fn select_tier(
     Ok(location.cloned().map(|location| TierConfiguration { revision, archive, location }))
 }
 
+/// For a tier that neither the backup nor a disk records, as before format version 4. Clusters can share a tier, and
+/// only the backups in an archive name its cluster.
+async fn discover_tier(location: &TierLocation, cluster_id: &str) -> Result<TierConfiguration> {
+    let (tier, mut archives) = (open_tier(location)?, Vec::new());
+    for archive in Archive::list_archives(&tier).await? {
+        let directory = BackupDirectory::new(tier.clone(), archive.get_id().to_string());
+        if let Some((id, backup)) = directory.find_newest_backup().await?
+            && backup.read_manifest().await?.is_some_and(|manifest| manifest.cluster_id == cluster_id)
+        {
+            archives.push((id, archive.get_id()));
+        }
+    }
+    let (_, archive) = archives.into_iter().max().context("it has no metadata backup of this cluster")?;
+    Ok(TierConfiguration { revision: 1, archive, location: location.clone() })
+}
+
 /// Returns whether every copy's file and updates are known.
 async fn list_copies(restore: &Restore, tier: &TierConfiguration, location: &TierLocation) -> Result<bool> {
     let (archive, mut is_complete) = (Archive::new(open_tier(location)?, tier.archive), true);
@@ -125,9 +141,17 @@ pub(super) async fn restore_tier(
     backup_tier: Option<TierConfiguration>,
     last_used: Option<TierIdentity>,
     options: &RestoreOptions,
+    cluster_id: &str,
 ) -> Result<bool> {
     restore.is_tier_lost = options.is_tier_lost;
-    let Some(tier) = select_tier(backup_tier, last_used, options)? else {
+    let mut tier = select_tier(backup_tier, last_used, options)?;
+    if let (None, Some(location)) = (&tier, &options.tier) {
+        let describe_failure = || {
+            format!("no tier is recorded in the backup or on a disk, and --tier {location} cannot be used")
+        };
+        tier = Some(discover_tier(location, cluster_id).await.with_context(describe_failure)?);
+    }
+    let Some(tier) = tier else {
         print_diagnostic("the restored cluster has no archive tier");
         return Ok(!options.is_tier_lost);
     };

@@ -366,3 +366,19 @@ async fn writes_during_a_fill_add_to_the_unfilled_bytes() {
     sleep_seconds(60).await;
     assert_eq!(client.stat_path(ROOT, "/file").await.unwrap().stored_bytes, 43 * UNIT);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restriped_file_that_was_moved_and_punched_reports_only_its_data() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 2).await;
+    file.write_at(0, create_data(1, 8 * UNIT)).await.unwrap();
+    let (administration, change) = (client.get_administration(), StripingChange::default());
+    administration.start_conversion(file.get_id(), change, Placement::default(), None).await.unwrap();
+    sleep_seconds(10).await;
+    file.write_at(0, create_data(2, 8 * UNIT)).await.unwrap();
+    administration.start_migration(file.get_id(), Placement::default(), None).await.unwrap();
+    sleep_seconds(10).await;
+    file.punch_hole(0..6 * UNIT).await.unwrap();
+    assert_eq!(client.stat_path(ROOT, "/file").await.unwrap().stored_bytes, 2 * UNIT);
+}

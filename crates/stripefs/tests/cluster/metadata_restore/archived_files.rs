@@ -201,6 +201,29 @@ fn a_tier_that_was_configured_after_the_backup_must_be_named() {
 }
 
 #[test]
+fn a_named_tier_is_used_although_no_backup_or_disk_records_it() {
+    let cluster = &TestCluster::create(&ClusterOptions { server_count: 2, ..ClusterOptions::default() });
+    cluster.change_configurations(|configuration| configuration.metadata.default_tier = None);
+    cluster.start().unwrap();
+    let mut model = Model::default();
+    model.create_file(cluster, "file", "-c 1", MIB);
+    cluster.run_command("metadata backup backups");
+    cluster.run_command("tier configure nodes/archive");
+    cluster.release_files("mnt/0/file");
+    cluster.wait_for_deletions();
+    wait_until("the tier has a backup", || !list_backups(&cluster.get_tier_directory()).is_empty());
+    cluster.stop().unwrap();
+    // A corrupt label has no hints, like one before format version 4.
+    for server in (0..2).map(NodeName::for_storage) {
+        fs::write(cluster.get_data_directory(server).join("0/label"), [1; 8 * KIB]).unwrap();
+    }
+    cluster.prepare_restore(0..2);
+    let refusal = cluster.run_failing_command("metadata restore backups --tier log");
+    assert_contains(&refusal, "no metadata backup of this cluster");
+    model.verify_files(cluster, &cluster.restore_metadata("backups --tier nodes/archive", 0..2, 0));
+}
+
+#[test]
 fn a_restore_without_its_tier_keeps_the_released_files_for_its_return() {
     let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
     model.create_file(cluster, "file", "-c 1", MIB);

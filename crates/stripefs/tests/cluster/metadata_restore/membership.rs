@@ -107,9 +107,12 @@ fn lost_servers_that_no_longer_share_a_failure_domain_count_as_two() {
     wait_until("the sources are deleted", || {
         cluster.query_json("status")["data"]["retired_replica_count"] == 0
     });
-    wait_for_labels(cluster, 2, 3);
-    let report = cluster.restore_metadata("backups --lost storage-[0-1]", 2..4, 3);
-    assert_eq!(model.find_entry(&report, "file")["state"], "damaged");
+    // The repetition reads the labels that the restored cluster has written.
+    for _ in 0..2 {
+        wait_for_labels(cluster, 2, 3);
+        let report = cluster.restore_metadata("backups --lost storage-[0-1]", 2..4, 3);
+        assert_eq!(model.find_entry(&report, "file")["state"], "damaged");
+    }
 }
 
 #[test]

@@ -77,3 +77,33 @@ fn a_damaged_file_gets_its_exact_size_when_its_servers_return() {
     }
     model.verify_files(cluster, &cluster.restore_metadata("backups", 0..4, 0));
 }
+
+#[test]
+fn disks_that_an_earlier_restore_has_lacked_stay_lost() {
+    let mut options = ClusterOptions { server_count: 2, ..ClusterOptions::default() };
+    options.server.target_count = 2;
+    let cluster = &TestCluster::create(&options);
+    cluster.start().unwrap();
+    cluster.run_command("metadata backup backups");
+    cluster.stop().unwrap();
+    for server in (0..2).map(NodeName::for_storage) {
+        fs::write(cluster.get_data_directory(server).join("1/stripefs-target"), "corrupt").unwrap();
+    }
+    cluster.restore_metadata("backups --lost storage-[0-1]", 0..2, 3);
+    wait_for_labels(cluster, 0, 3);
+    cluster.restore_metadata("backups --lost storage-[0-1]", 0..2, 3);
+}
+
+#[test]
+fn a_backup_that_an_earlier_restore_has_skipped_is_refused() {
+    let cluster = &TestCluster::start(2, 1);
+    for _ in 0..2 {
+        cluster.run_command("metadata backup backups");
+    }
+    let first = list_backups(&cluster.get_directory().join("backups")).remove(0);
+    cluster.restore_metadata(first.to_str().unwrap(), 0..2, 0);
+    wait_for_labels(cluster, 0, 1);
+    cluster.prepare_restore(0..2);
+    let refusal = cluster.run_failing_command("metadata restore backups");
+    assert_contains(&refusal, &format!("restore {}", first.file_name().unwrap().display()));
+}
