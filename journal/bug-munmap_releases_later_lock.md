@@ -1,17 +1,13 @@
-# `munmap_releases_later_lock` (open)
+# `munmap` released a later `fcntl` lock
 
 **Found by.** An independent tester (a model).
 
-**How it showed.** Wrong answer, plain use: a granted `fcntl` lock is silently released by a later `munmap` or a child's exit, so two mounts hold an exclusive lock.
+**How it showed.** A thread waited for a lock while another closed a mapped descriptor of the file. The lock was granted, and vanished at the `munmap`, so two mounts held it.
 
-**Promise.** F5. **Trigger.** A thread waits in `F_SETLKW`, and another thread closes a second descriptor of the file, whose description outlives the `close` (a mapping, or a child with `--fork`). The lock is granted after that `close` has returned, and conflicts. It vanishes when the description's last reference ends.
+**Cause.** Closing a handle released the owners whose last request had used it, even if that was the unlock of `close`.
 
-**Frequency.** 5 of 5 rounds, and 5 of 5 with `--fork`. `--control` and `--local` (tmpfs): 0 of 5. 7b16ad1: 5 of 5.
+**Fix.** A lock belongs to the handle of the last grant, and closing a handle ignores owners that have only a running request.
 
-**Cause (from the source).** crates/client/src/open_file/locks.rs:242: every request sets `holder.handle`, also the unlock of a `FLUSH`. The waiting request keeps the holder alive, and its grant (`record_answer`, :148) does not set the handle again. The `RELEASE` of the closed handle then finds the owner (`list_lock_owners`, :295; file.rs:506) and releases all its locks. The wait is resent each second, so the grant must come within 1 s after the `close`.
+**Test.** `locks::release_of_a_closed_descriptor_keeps_a_later_lock`.
 
-**Elsewhere (not run).** The asynchronous `RELEASE` after a plain `close`. The library's `File::close` releases the locks that an owner took through other handles, if its last request (even a refused one) used this handle.
-
-**Fix.** Not fixed.
-
-**Test.** None yet.
+**Cost.** None.

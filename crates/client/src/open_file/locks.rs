@@ -49,32 +49,68 @@ impl LockRequest {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LockEpoch(u64);
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(transparent)]
+struct LockedRange {
+    end: u64,
+    /// The holder's `grant_count` after the grant of this range.
+    #[serde(skip)]
+    grant_number: u64,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Holder {
-    /// The ends of disjoint locked ranges, by their starts.
-    ranges: BTreeMap<u64, u64>,
+    /// Disjoint ranges, by their starts.
+    ranges: BTreeMap<u64, LockedRange>,
     /// Requests that may have taken a lock, but have no answer.
     unanswered_count: usize,
     /// Those of them whose call has ended. Only a later release of all locks resolves them.
     #[serde(skip)]
     abandoned_count: usize,
-    /// The handle of the last request.
+    /// The number of granted requests.
+    #[serde(skip)]
+    grant_count: u64,
+    /// The handle of the last granted request. Without `ranges`, it is that of a request that may be granted.
     handle: u64,
 }
 
+/// The handle of a request, and the counts of its [`Holder`] before it was sent.
+#[derive(Clone, Copy, Default)]
+struct RequestStart {
+    handle: u64,
+    abandoned_count: usize,
+    grant_count: u64,
+}
+
 impl Holder {
-    fn apply_request(&mut self, request: &LockRequest) {
+    fn begin_request(&mut self, handle: u64, request: &LockRequest) -> RequestStart {
+        self.unanswered_count += 1;
+        self.record_unanswered_handle(handle, request);
+        RequestStart { handle, abandoned_count: self.abandoned_count, grant_count: self.grant_count }
+    }
+
+    fn record_unanswered_handle(&mut self, handle: u64, request: &LockRequest) {
+        if self.ranges.is_empty() && (request.kind != LockKind::Unlock || self.unanswered_count == 1) {
+            self.handle = handle;
+        }
+    }
+
+    /// `old_grant_count` is from before `request` was sent.
+    fn apply_request(&mut self, request: &LockRequest, old_grant_count: u64) {
         let Range { start, end } =
             if request.family == LockFamily::Flock { 0..u64::MAX } else { request.range.clone() };
-        while let Some((&old_start, &old_end)) =
-            self.ranges.range(..end).next_back().filter(|(_, old_end)| **old_end > start)
-        {
+        let is_unlock = request.kind == LockKind::Unlock;
+        let overlaps = self.ranges.range(..end).rev().take_while(|(_, old)| old.end > start);
+        // The leader may have applied a concurrent grant after the unlock, so a later release must still be sent.
+        let replaced = overlaps.filter(|(_, old)| !is_unlock || old.grant_number <= old_grant_count);
+        for (old_start, old) in Vec::from_iter(replaced.map(|(old_start, old)| (*old_start, *old))) {
             self.ranges.remove(&old_start);
-            self.ranges
-                .extend([(old_start, start), (end, old_end)].into_iter().filter(|(start, end)| start < end));
+            let remainders = [(old_start, LockedRange { end: start, ..old }), (end, old)];
+            self.ranges.extend(remainders.into_iter().filter(|(start, range)| *start < range.end));
         }
-        if request.kind != LockKind::Unlock {
-            self.ranges.insert(start, end);
+        if !is_unlock {
+            self.grant_count += 1;
+            self.ranges.insert(start, LockedRange { end, grant_number: self.grant_count });
         }
     }
 }
@@ -91,12 +127,13 @@ pub(super) struct LockTable {
 }
 
 /// Counts a request as abandoned when it is dropped.
-struct UnansweredRequest<'a>(&'a OpenFile, &'a Arc<Session>, &'a LockRequest);
+struct UnansweredRequest<'a>(&'a OpenFile, &'a Arc<Session>, &'a LockRequest, RequestStart);
 
 impl Drop for UnansweredRequest<'_> {
     fn drop(&mut self) {
         if let Some(holder) = self.0.locks.lock().get_holder(self.1, self.2) {
             holder.abandoned_count += 1;
+            holder.record_unanswered_handle(self.3.handle, self.2);
         }
     }
 }
@@ -144,24 +181,27 @@ impl LockTable {
         Some(self.holders.entry((request.owner, request.family)).or_default())
     }
 
-    /// Returns false if `session` has ended, and the lock with it. `abandoned_count` is from before the request.
+    /// Returns false if `session` has ended, and the lock with it.
     fn record_answer(
         &mut self,
         session: &Arc<Session>,
         request: &LockRequest,
         is_applied: bool,
-        abandoned_count: usize,
+        start: RequestStart,
     ) -> bool {
         let Some(holder) = self.get_holder(session, request) else { return false };
         let resolved_count = if is_applied && request.releases_all_locks() {
-            abandoned_count.min(holder.abandoned_count)
+            start.abandoned_count.min(holder.abandoned_count)
         } else {
             0
         };
         holder.abandoned_count -= resolved_count;
         holder.unanswered_count = holder.unanswered_count.saturating_sub(1 + resolved_count);
         if is_applied {
-            holder.apply_request(request);
+            holder.apply_request(request, start.grant_count);
+            if request.kind != LockKind::Unlock {
+                holder.handle = start.handle;
+            }
         }
         if holder.ranges.is_empty() && holder.unanswered_count == 0 {
             self.holders.remove(&(request.owner, request.family));
@@ -238,18 +278,15 @@ impl OpenFile {
                 self.wait_for_recalls().await;
             }
             let session = self.context.get_session().await?;
-            let record_request = |holder: &mut Holder| {
-                (holder.handle, holder.unanswered_count) = (handle, holder.unanswered_count + 1);
-                holder.abandoned_count
-            };
+            let record_request = |holder: &mut Holder| holder.begin_request(handle, request);
             let close_guard = OptionFuture::from(close_mutex.map(tokio::sync::Mutex::lock)).await;
-            let Some(abandoned_count) =
+            let Some(start) =
                 self.change_locks(|locks| locks.get_holder(&session, request).map(record_request))
             else {
                 continue;
             };
             drop(close_guard);
-            let unanswered_request = UnansweredRequest(self, &session, request);
+            let unanswered_request = UnansweredRequest(self, &session, request, start);
             let mut _request_record = None;
             let build_call = |id| {
                 _request_record = self.context.record_lock_request(id, self.id);
@@ -261,9 +298,7 @@ impl OpenFile {
                 return result;
             }
             std::mem::forget(unanswered_request);
-            if self
-                .change_locks(|locks| locks.record_answer(&session, request, result.is_ok(), abandoned_count))
-            {
+            if self.change_locks(|locks| locks.record_answer(&session, request, result.is_ok(), start)) {
                 return result;
             }
         }
@@ -291,10 +326,16 @@ impl OpenFile {
         self.send_lock_request(handle, &LockRequest::create_release(owner, family), false, None).await
     }
 
-    /// Returns the owners whose last request came through `handle`.
+    /// Returns the owners that may have got their last lock through `handle`. A running call keeps its own handle.
     pub(crate) fn list_lock_owners(&self, handle: u64) -> Vec<(u64, LockFamily)> {
         let locks = self.locks.lock();
-        locks.holders.iter().filter(|(_, holder)| holder.handle == handle).map(|(owner, _)| *owner).collect()
+        let may_have_locks = |holder: &Holder| !holder.ranges.is_empty() || holder.abandoned_count > 0;
+        locks
+            .holders
+            .iter()
+            .filter(|(_, holder)| holder.handle == handle && may_have_locks(holder))
+            .map(|(owner, _)| *owner)
+            .collect()
     }
 }
 
@@ -307,7 +348,8 @@ mod tests {
         let mut table = LockTable::default();
         for (kind, range) in requests.iter().cloned() {
             let request = LockRequest { owner: 1, pid: 1, family: LockFamily::Fcntl, kind, range };
-            assert!(table.record_answer(&session, &request, true, 0));
+            let start = table.get_holder(&session, &request).unwrap().begin_request(1, &request);
+            assert!(table.record_answer(&session, &request, true, start));
         }
         (table, session)
     }
@@ -317,11 +359,40 @@ mod tests {
         let (mut table, session) = apply_requests(&[]);
         let release = LockRequest::create_release(1, LockFamily::Fcntl);
         let holder = table.get_holder(&session, &release).unwrap();
-        (holder.unanswered_count, holder.abandoned_count) = (3, 1);
-        table.record_answer(&session, &LockRequest { range: 0..10, ..release.clone() }, true, 1);
+        (holder.unanswered_count, holder.abandoned_count) = (2, 1);
+        let start = holder.begin_request(1, &release);
+        table.record_answer(&session, &LockRequest { range: 0..10, ..release.clone() }, true, start);
         assert_eq!(table.holders.len(), 1);
-        table.record_answer(&session, &release, true, 1);
+        table.record_answer(&session, &release, true, start);
         assert!(table.holders.is_empty());
+    }
+
+    #[test]
+    fn release_keeps_the_holder_of_a_concurrent_grant() {
+        let (mut table, session) = apply_requests(&[]);
+        let release = LockRequest::create_release(1, LockFamily::Fcntl);
+        let lock = LockRequest { kind: LockKind::Exclusive, ..release.clone() };
+        let holder = table.get_holder(&session, &lock).unwrap();
+        let starts = [holder.begin_request(1, &lock), holder.begin_request(2, &release)];
+        table.record_answer(&session, &lock, true, starts[0]);
+        table.record_answer(&session, &release, true, starts[1]);
+        let holder = table.get_holder(&session, &lock).unwrap();
+        assert_eq!((holder.handle, holder.ranges.len()), (1, 1));
+        let start = holder.begin_request(1, &release);
+        table.record_answer(&session, &release, true, start);
+        assert!(table.holders.is_empty());
+    }
+
+    #[test]
+    fn unlock_removes_its_range_beside_the_grant_of_another_range() {
+        let (mut table, session) = apply_requests(&[(LockKind::Exclusive, 0..10)]);
+        let unlock = LockRequest { range: 0..10, ..LockRequest::create_release(1, LockFamily::Fcntl) };
+        let lock = LockRequest { kind: LockKind::Exclusive, range: 10..20, ..unlock.clone() };
+        let holder = table.get_holder(&session, &lock).unwrap();
+        let starts = [holder.begin_request(1, &lock), holder.begin_request(1, &unlock)];
+        table.record_answer(&session, &lock, true, starts[0]);
+        table.record_answer(&session, &unlock, true, starts[1]);
+        assert_eq!(Vec::from_iter(table.get_holder(&session, &lock).unwrap().ranges.keys()), [&10]);
     }
 
     #[test]

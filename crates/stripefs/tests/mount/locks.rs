@@ -126,3 +126,25 @@ fn paused_holder_is_fenced_once_its_session_has_expired() {
         cluster.open_file(0, "file").write_all_at(b"F", 0).unwrap();
     });
 }
+
+#[test]
+fn release_of_a_closed_descriptor_keeps_a_later_lock() {
+    crate::workers::run_with_cluster("defaults", |cluster| {
+        let [local, remote] = [0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
+        control_lock(&remote, F_OFD_SETLK, F_WRLCK, 0..1).unwrap();
+        let waiter = spawn_blocked_thread(libc::SYS_fcntl, move || {
+            control_lock(&local, F_SETLKW, F_WRLCK, 0..1).map(|_| local)
+        });
+        let second_file = cluster.open_file(0, "file");
+        flock(&second_file, FlockOperation::LockExclusive).unwrap();
+        let mapping = Mapping::new(&second_file, 1);
+        drop(second_file);
+        control_lock(&remote, F_OFD_SETLK, F_UNLCK, 0..1).unwrap();
+        let local = waiter.handle.join().unwrap().unwrap();
+        drop(mapping);
+        // The first call returns once the release has begun, and the second waits for its end.
+        flock(&remote, FlockOperation::LockExclusive).unwrap();
+        control_lock(&local, F_GETLK, F_WRLCK, 0..1).unwrap();
+        assert_eq!(get_errno(control_lock(&remote, F_OFD_SETLK, F_WRLCK, 0..1)), EAGAIN);
+    });
+}
