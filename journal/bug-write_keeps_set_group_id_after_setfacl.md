@@ -6,7 +6,7 @@
 
 **Cause.** A change of the ACL did not [fence the writers](bug-K32_later_privileges.md).
 
-**Fix.** It does. A punch in a file without data reaches no server, and so still keeps a later privilege; it changes no byte.
+**Fix.** It does.
 
 **Test.** `acl::write_clears_a_set_group_id_bit_that_an_acl_has_made_effective`.
 

@@ -192,6 +192,15 @@ impl Thread {
         }
     }
 
+    /// Returns whether the thread is in a call that changes a file's content. `io_uring` has no `chown`.
+    pub(crate) async fn is_in_content_change(self) -> Option<bool> {
+        use SystemCall::{Allocate, Ring, Splice, Submit, Write};
+        Some(matches!(
+            SystemCall::read(self, SLEEP_TIMEOUT).await?,
+            Allocate | Ring | Splice | Submit(_) | Write { .. }
+        ))
+    }
+
     pub(crate) async fn is_in_splice(self) -> Option<bool> {
         Some(SystemCall::read(self, SLEEP_TIMEOUT).await? == SystemCall::Splice)
     }

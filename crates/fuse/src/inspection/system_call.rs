@@ -31,6 +31,7 @@ struct Abi {
     pwritev2: libc::c_long,
     splices: &'static [libc::c_long],
     truncates: &'static [libc::c_long],
+    fallocate: libc::c_long,
     io_submit: libc::c_long,
     mmap: libc::c_long,
     pointer_size: usize,
@@ -44,6 +45,7 @@ const ABIS: &[Abi] = &[
         pwritev2: libc::SYS_pwritev2,
         splices: &[libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range],
         truncates: &[libc::SYS_ftruncate],
+        fallocate: libc::SYS_fallocate,
         io_submit: libc::SYS_io_submit,
         mmap: libc::SYS_mmap,
         pointer_size: size_of::<usize>(),
@@ -55,6 +57,7 @@ const ABIS: &[Abi] = &[
         pwritev2: 379,
         splices: &[187, 239, 313, 377],
         truncates: &[93, 194],
+        fallocate: 324,
         io_submit: 248,
         mmap: 192,
         pointer_size: 4,
@@ -66,6 +69,7 @@ const ABIS: &[Abi] = &[
         pwritev2: 393,
         splices: &[187, 239, 340, 391],
         truncates: &[93, 194],
+        fallocate: 352,
         io_submit: 246,
         mmap: 192,
         pointer_size: 4,
@@ -89,6 +93,7 @@ pub(super) enum SystemCall {
     /// `sendfile`, `splice` or `copy_file_range`.
     Splice,
     Truncate,
+    Allocate,
     Submit(Batch),
     /// `mmap` of a file with `MAP_SHARED`.
     SharedMap,
@@ -164,6 +169,7 @@ impl Abi {
             }
             _ if self.splices.contains(&number) => SystemCall::Splice,
             _ if self.truncates.contains(&number) => SystemCall::Truncate,
+            _ if number == self.fallocate => SystemCall::Allocate,
             _ if number == self.io_submit => {
                 let [_, length, address, ..] = arguments;
                 SystemCall::Submit(Batch { length, address, pointer_size: self.pointer_size })

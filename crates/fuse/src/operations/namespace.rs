@@ -60,11 +60,13 @@ impl FileSystem {
     ) -> Result<FileAttr> {
         if changes == AttributeChanges::default() {
             // The kernel sends `chown(-1, -1)` without any field, and leaves the set-ID bits to the mount.
+            // It sends the same request after it has removed a capability for a change of the content.
             let Attributes { kind, uid, mode, .. } =
                 self.client.get_attributes(file).await.map_err(to_errno)?;
             changes.clears_privileges = kind == FileKind::Regular
                 && [0, uid].contains(&caller.uid)
-                && u32::from(mode) & (libc::S_ISUID | libc::S_ISGID) != 0;
+                && u32::from(mode) & (libc::S_ISUID | libc::S_ISGID) != 0
+                && (caller.uid != 0 || caller.get_thread().is_in_content_change().await != Some(true));
         }
         let open_file = handle.and_then(|handle| self.files.get(handle).ok());
         let inode = self.acquire_inode(file);

@@ -239,3 +239,38 @@ fn chown_without_ids_clears_set_id_bits() {
     std::os::unix::fs::chown(&path, None, None).unwrap();
     assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, 0o755);
 }
+
+#[test]
+fn allocation_by_root_keeps_the_set_id_bits_of_a_file_with_a_capability() {
+    let directory = SharedDirectory::create_as_root();
+    let path = directory.get_path(0, "program");
+    let file = open_file(&path);
+    file.write_all_at(b"code", 0).unwrap();
+    type Change = fn(&File);
+    let changes: [(Change, u32); 3] = [
+        (|file| rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, 10).unwrap(), 0o6755),
+        (
+            |file| assert_eq!(rustix::fs::copy_file_range(file, Some(&mut 0), file, Some(&mut 4), 4), Ok(4)),
+            0o6755,
+        ),
+        (|file| rustix::fs::fchown(file, None, None).unwrap(), 0o755),
+    ];
+    for (change, expected_mode) in changes {
+        set_mode(&path, 0o6755);
+        rustix::fs::setxattr(&path, "security.capability", &CAPABILITIES, XattrFlags::empty()).unwrap();
+        change(&file);
+        assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, expected_mode);
+    }
+}
+
+#[test]
+fn punch_in_an_empty_file_clears_a_later_set_user_id_bit() {
+    let directory = SharedDirectory::create();
+    let (file, path) = (open_file(&directory.get_path(0, "program")), directory.get_path(1, "program"));
+    for _ in 0..2 {
+        set_mode(&path, 0o4755);
+        let mode = rustix::fs::FallocateFlags::PUNCH_HOLE | rustix::fs::FallocateFlags::KEEP_SIZE;
+        rustix::fs::fallocate(&file, mode, 0, 10).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, 0o755);
+    }
+}
