@@ -1,4 +1,4 @@
-# Synced stores are lost if a `chmod` waits in an outage (open)
+# Synced stores are lost if a `chmod` waits in an outage
 
 **Found by.** An independent tester (a model).
 
@@ -7,11 +7,17 @@ the file, and a program then stored to the new bytes. 16 of 16 stores were lost,
 page got `SIGBUS`, and `sendfile` found an old end of file. With an `O_APPEND` descriptor and no cached page, 15 of 16 were lost without
 such a call.
 
-**Cause.** By the source, `begin_unleased_period` in `crates/fuse/src/kernel_inode/state/mod.rs` does not inflate the size while such a call
-holds the inode lock, so the kernel keeps the old size. `fetch_pages` parks a read only if the size may be too large, so it answers before
-the size has risen. The growth then drops the page with the store. Other holders of that lock should have the same effect: `chown`, `utime`,
-`link`, `fallocate`, `copy_file_range` and a truncate.
+**Cause.** A lost lease did not inflate the size while such a call held the inode lock, so the kernel kept the old size. A page read waited
+only if the size could be too large, so it was answered before the size had risen. The growth then dropped the page with the store.
 
-**Fix.** Not fixed.
+**Fix.** A lost lease inflates the size beside those calls, also `fallocate`, `copy_file_range` and a truncate. Where it still cannot, a page
+read with data after the kernel's size waits for the raise, so no store is lost.
 
-**Test.** The expected-failure test `chmod_in_outage_loses_synced_stores`.
+**What remains.** The old end of file stays visible [beside an `O_APPEND` descriptor](bug-K4_asynchronous_read_finds_old_end.md) before the
+first page read. It also does during a truncate of a file that may have dirty pages: the kernel cannot drop the last page then, so an
+inflated size would make its zeros content.
+
+**Test.** `lost_lease::lost_lease_inflates_the_size_beside_calls_that_hold_the_inode_lock` and
+`page_read_waits_for_the_raise_after_a_lost_lease`.
+
+**Cost.** `sendfile` of the last page can get `EIO` after the outage if a punch or `copy_file_range` of that page has waited too.

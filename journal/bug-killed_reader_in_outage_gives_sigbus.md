@@ -1,4 +1,4 @@
-# A flapping link gives `SIGBUS` if a reader is killed in an outage (open)
+# A flapping link gives `SIGBUS` if a reader is killed in an outage
 
 **Found by.** An independent tester (a model).
 
@@ -6,10 +6,11 @@
 page fault waited. In 3 of 4 runs of up to 14 outages, 1 to 7 of 12 processes got `SIGBUS`, and the mount logged "a refresh has outlasted
 its lease".
 
-**Cause.** By the source, `fetch_last_page` in `crates/fuse/src/kernel_inode/last_page.rs` needs `last_reader`, a weak reference to the
-handle of only the latest page read. Once that handle is released, the refresh has no last page, although another handle's read waits for
-it.
+**Cause.** `fetch_last_page` used the handle of only the latest page read. Once that was released, a refresh had no last page, although
+another handle's read waited for it.
 
-**Fix.** Not fixed.
+**Fix.** The release of a handle leaves another one that has read pages.
 
-**Test.** The expected-failure test `killed_reader_in_outage_gives_sigbus`.
+**Test.** `blocked_pages::reads_that_block_a_refresh_end_after_a_later_reader_is_killed`.
+
+**Cost.** None.

@@ -17,6 +17,7 @@ mod invalidation;
 mod last_page;
 mod mapped_buffers;
 mod page_copies;
+mod page_readers;
 mod page_recovery;
 mod pages;
 mod parking;
@@ -31,7 +32,7 @@ mod write_backs;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
@@ -58,6 +59,7 @@ pub(crate) use self::{
     deferred_failures::DeferredFailure, deferred_pages::DeferredPage, page_copies::PageCopy,
 };
 use crate::convert::to_errno;
+use crate::handles::OpenFile;
 
 type Result<T> = std::result::Result<T, Errno>;
 
@@ -82,6 +84,8 @@ pub(crate) struct KernelInode {
     /// The first handle creates it.
     lease: OnceLock<PageLease>,
     pages: Mutex<Pages>,
+    /// The open handles that have read pages.
+    page_readers: Mutex<Vec<Weak<OpenFile>>>,
     /// A task runs the steps of `state`. It changes only under the lock of `state`.
     has_update_task: AtomicBool,
     has_lock_call: AtomicBool,
@@ -107,6 +111,7 @@ impl KernelInode {
             state_change: Notify::new(),
             lease: OnceLock::new(),
             pages: Mutex::new(Pages::new(file)),
+            page_readers: Mutex::default(),
             has_update_task: AtomicBool::new(false),
             has_lock_call: AtomicBool::new(false),
             failures: Mutex::new((0, Errno::EIO)),
@@ -334,8 +339,13 @@ impl LockedRequest {
     /// Precedes the reply to `lseek(SEEK_END)`, which returns the cached size and not that of the reply.
     pub(crate) async fn prepare_seek_reply(self, caller: Writer, attributes: &Attributes) -> Result<()> {
         self.inode.prepare_reply(attributes, false).await?;
-        self.inode.wait_for_true_size().await?;
-        self.inode.change_state(|state| state.record_seek_reply(caller, Instant::now()));
+        let try_record_reply = |state: &mut CacheState| {
+            (!state.may_be_inflated() || !state.has_handles())
+                .then(|| state.record_seek_reply(caller, Instant::now()))
+        };
+        while self.inode.change_state(try_record_reply).is_none() {
+            self.inode.wait_for_true_size().await?;
+        }
         Ok(())
     }
 
@@ -350,7 +360,7 @@ impl LockedRequest {
         let keeps_size = self.holder != LockHolder::Truncate && inode.pages.lock().has_writable_mapping();
         let can_freeze =
             |state: &CacheState| !keeps_size || !state.has_handles() || state.find_stable_size().is_some();
-        let (version, has_lease, stable_size) = loop {
+        let (version, stable_size) = loop {
             inode.wait_until(can_freeze).await?;
             let result = inode.change_state(|state| {
                 can_freeze(state).then(|| {
@@ -359,14 +369,17 @@ impl LockedRequest {
                     (state.get_version(), state.has_lease(), stable_size)
                 })
             });
-            if let Some(result) = result {
-                break result;
+            let Some((version, has_lease, stable_size)) = result else { continue };
+            // No recall has reported the changes since the result of an earlier worker, or those before the lease.
+            if version != self.start_version || is_resent || has_lease && !self.had_lease {
+                attributes = inode.context.client.get_attributes(inode.file).await.map_err(to_errno)?;
             }
+            // If the lease was lost during that query, `stable_size` would replace the inflated size with an old one.
+            if stable_size.is_none() || !inode.state.lock().may_be_inflated() {
+                break (version, stable_size);
+            }
+            inode.change_state(CacheState::unfreeze);
         };
-        // No recall has reported the changes since the result of an earlier worker, or those before the lease.
-        if version != self.start_version || is_resent || has_lease && !self.had_lease {
-            attributes = inode.context.client.get_attributes(inode.file).await.map_err(to_errno)?;
-        }
         *inode.attributes.lock() = Some(attributes.clone());
         let version = stable_size.map_or(version, |(size, version)| {
             attributes.size = size;

@@ -44,9 +44,14 @@ impl FileSystem {
     ) -> Result<ByteChain> {
         let open_file = self.files.get(handle)?;
         if fills_page_cache {
-            return Box::pin(open_file.inode.read_pages(caller.get_thread(), &open_file, offset, length))
-                .await
-                .map(ByteChain::from);
+            return Box::pin(open_file.inode.answer_page_read(
+                caller.get_thread(),
+                &open_file,
+                offset,
+                length,
+            ))
+            .await
+            .map(ByteChain::from);
         }
         let transfer = open_file.describe_transfer(Direction::Read, offset, length as u64);
         let location = self.locate_transfer(caller, &open_file, transfer, false).await?;

@@ -241,6 +241,7 @@ impl FileSystem {
             self.store.get_header().readable_handle_count.fetch_sub(1, Ordering::SeqCst);
         }
         open_file.inode.remove_mappable_handle(&open_file);
+        open_file.inode.remove_page_reader(&open_file);
         open_file.inode.remove_handle(open_file.usage);
         open_file.secret_directory.lock().take();
         self.inodes.lock().record_close(&open_file.inode);

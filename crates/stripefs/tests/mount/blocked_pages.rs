@@ -9,7 +9,7 @@ use rustix::fs::{Advice, fadvise};
 use crate::mappings::*;
 use crate::support::*;
 use crate::system_calls::*;
-use crate::threads::spawn_blocked_thread;
+use crate::threads::{ChildProcess, spawn_blocked_thread};
 use crate::workers::run_with_cluster;
 
 const DIRTY_OFFSETS: [usize; 3] = [0, PAGE_SIZE, 100 * PAGE_SIZE];
@@ -82,6 +82,28 @@ fn blocked_invalidations_leave_a_thread_for_the_refresh() {
 /// The refresh waits for those reads, and until it ends the kernel cannot get a later size.
 #[test]
 fn reads_that_block_a_refresh_end_in_a_second_outage() {
+    check_reads_in_second_outage(false);
+}
+
+#[test]
+fn reads_that_block_a_refresh_end_after_a_later_reader_is_killed() {
+    check_reads_in_second_outage(true);
+}
+
+/// Closes each of `files` after a process was killed during a page read through it.
+fn kill_page_readers(files: Vec<std::fs::File>) {
+    let start_reader = |file| {
+        let read_page =
+            || fadvise(file, PAGE_SIZE as u64, std::num::NonZero::new(1), Advice::WillNeed).unwrap();
+        ChildProcess::start_blocked(libc::SYS_fadvise64, read_page)
+    };
+    let readers = Vec::from_iter(files.iter().map(start_reader));
+    std::thread::scope(|scope| {
+        readers.into_iter().for_each(|reader| _ = scope.spawn(|| reader.kill_and_wait()))
+    });
+}
+
+fn check_reads_in_second_outage(kills_readers: bool) {
     run_with_cluster("defaults", |cluster| {
         let files = Vec::from_iter((0..32).map(|index| {
             let [writer, reader] =
@@ -89,6 +111,9 @@ fn reads_that_block_a_refresh_end_in_a_second_outage() {
             writer.write_all_at(&[1; 100], 0).unwrap();
             (writer, Arc::new(reader))
         }));
+        let other_files = Vec::from_iter(
+            (0..files.len()).filter(|_| kills_readers).map(|index| cluster.open_file(1, &index.to_string())),
+        );
         let pause = pause_storage_servers(cluster);
         let readers = Vec::from_iter(files.iter().map(|(_, file)| {
             let file = file.clone();
@@ -96,6 +121,7 @@ fn reads_that_block_a_refresh_end_in_a_second_outage() {
         }));
         let are_all_inflated = || files.iter().all(|(_, file)| is_inflated(file));
         wait_until("all leases are lost", are_all_inflated);
+        kill_page_readers(other_files);
         drop(pause);
         wait_until("a refresh has lowered a size", || (0..20_000).any(|_| !are_all_inflated()));
         let pause = pause_storage_servers(cluster);

@@ -20,6 +20,7 @@ mod find;
 mod followers;
 mod inherited_files;
 mod locks;
+mod lost_lease;
 mod mapped_end;
 mod mappings;
 mod moved_directories;

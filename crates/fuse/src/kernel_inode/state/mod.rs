@@ -146,6 +146,8 @@ pub(super) struct CacheState {
     has_restored_handles: bool,
     /// The version whose query acquires the lease, while other mounts' changes send no recall.
     unleased_version: Option<Version>,
+    /// The version of the latest loss of the lease. Until its update, the kernel may lack extensions that have returned.
+    lost_version: Version,
     requested_version: Version,
     /// Other mounts need not wait for it, although this mount's size change may delay its update.
     acknowledged_version: Version,
@@ -201,6 +203,7 @@ impl CacheState {
             append_record: None,
             has_restored_handles: false,
             unleased_version: Some(Version::default()),
+            lost_version: Version::default(),
             requested_version: Version::default(),
             acknowledged_version: Version::default(),
             applied_version: Version::default(),
@@ -332,7 +335,7 @@ impl CacheState {
             !is_lost && self.writes.iter().any(|(_, write)| write.is_positional);
         let version = self.request_update();
         if is_lost {
-            self.unleased_version = Some(version);
+            (self.unleased_version, self.lost_version) = (Some(version), version);
         }
         version
     }
@@ -340,21 +343,29 @@ impl CacheState {
     /// Returns whether to raise the size to [`INFLATED_SIZE`] now that other mounts no longer wait for this one.
     /// Reads then send a request, which waits for the cluster. An append's position would show that size,
     /// which is better only than a false end of file for a program that is known to read pages or asynchronously.
-    pub(super) fn begin_unleased_period(&mut self, is_readable: bool, now: Instant) -> bool {
-        let is_seeking =
-            self.unapplied_reply.is_some_and(|reply| reply.kind == ReplyKind::Seek && now < reply.deadline);
-        let inflates = (is_readable || self.users.has_readers())
+    pub(super) fn begin_unleased_period(&mut self, has_writable_mapping: bool, now: Instant) -> bool {
+        // A truncate keeps a dirty last page in the cache, whose zeros would become content.
+        let may_keep_last_page =
+            has_writable_mapping && self.has_pages() && self.lock_holders.contains(&LockHolder::Truncate);
+        let inflates = (has_writable_mapping || self.users.has_readers())
             && (self.has_pages() || self.users.has_asynchronous_reads || !self.users.has_appenders())
             && !self.is_inflated
-            && self.lock_holders.iter().all(|holder| *holder == LockHolder::Other)
             && !self.may_size_change_wait_for_page(now)
-            && !is_seeking;
+            && !may_keep_last_page
+            && !self.is_seeking(now);
         if inflates {
+            // The kernel may have applied that reply before the inflation.
+            self.unapplied_reply.iter_mut().for_each(|reply| reply.is_overtaken = true);
             self.excess_count += 1;
             (self.is_size_unknown, self.update) = (true, None);
             self.request_update();
         }
         inflates
+    }
+
+    /// Returns whether `lseek(SEEK_END)` has its reply, and may not have read the size yet.
+    fn is_seeking(&self, now: Instant) -> bool {
+        self.unapplied_reply.is_some_and(|reply| reply.kind == ReplyKind::Seek && now < reply.deadline)
     }
 
     /// Returns whether a remote truncate has returned that this mount's size change keeps from the kernel.
@@ -443,6 +454,10 @@ impl CacheState {
         self.record_shrink();
         (self.is_frozen, self.update) = (true, None);
         self.is_size_unknown |= std::mem::take(&mut self.is_inflated);
+    }
+
+    pub(super) fn unfreeze(&mut self) {
+        self.is_frozen = false;
     }
 
     /// `version` is the one from before the query of the attributes.

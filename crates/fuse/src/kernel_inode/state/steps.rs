@@ -89,6 +89,25 @@ impl CacheState {
             .map(|update| update.version)
     }
 
+    /// Returns whether a page read whose data ends at `end` must wait for the update after a lost lease.
+    pub(crate) fn may_lack_extension(&self, end: u64) -> bool {
+        // The call of a refresh can wait for that page.
+        !self.is_acknowledged(self.lost_version)
+            && self.get_min_size().is_some_and(|size| size < end)
+            && !self.is_refreshing()
+            && !self.has_truncation_before(end)
+    }
+
+    /// Records the kernel's size during a raise, whose notification can wait for a page after it has set that size.
+    pub(crate) fn record_cached_size(&mut self, cached_size: u64) {
+        if let Some(Update { version, phase: Phase::Raising { size, .. }, .. }) = self.update
+            && version >= self.lost_version
+            && cached_size >= size
+        {
+            self.lost_version = Version::default();
+        }
+    }
+
     /// Ends the running update without a result, so that the next one queries the size again.
     pub(crate) fn restart_update(&mut self) {
         self.update = None;

@@ -375,3 +375,27 @@ fn lost_lease_inflates_the_size_of_an_appended_file_once_it_has_had_an_asynchron
     driver.state.record_asynchronous_read();
     assert!(driver.state.begin_unleased_period(true, driver.now));
 }
+
+#[test]
+fn earlier_forced_reply_does_not_hide_the_inflation_of_a_lost_lease() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.reply_to_truncate(2);
+    assert!(driver.state.begin_unleased_period(true, driver.now));
+    driver.state.record_request(1);
+    assert!(driver.state.may_be_inflated());
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+}
+
+#[test]
+fn page_read_waits_for_the_raise_after_a_lost_lease() {
+    let mut driver = Driver::open(HandleUse::Append, 4);
+    driver.state.record_recall(true);
+    assert!(driver.state.may_lack_extension(8) && !driver.state.may_lack_extension(4));
+    assert_eq!(driver.state.begin_step(driver.now), Some(Step::Query));
+    driver.state.record_query(8, driver.now);
+    driver.state.record_cached_size(4);
+    assert!(driver.state.may_lack_extension(8));
+    driver.state.record_cached_size(8);
+    assert!(!driver.state.may_lack_extension(12));
+}

@@ -1,0 +1,48 @@
+//! The kernel shows no old end of file after the loss of a page lease.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use rustix::fs::{FallocateFlags, SeekFrom};
+
+use crate::support::*;
+use crate::system_calls::*;
+use crate::workers::run_with_cluster;
+
+#[test]
+fn lost_lease_inflates_the_size_beside_calls_that_hold_the_inode_lock() {
+    let calls: [fn(&File); 4] = [
+        |file| rustix::fs::fchmod(file, 0o600.into()).unwrap(),
+        |file| assert_eq!(rustix::fs::seek(file, SeekFrom::End(0)), Ok(100)),
+        |file| rustix::fs::fallocate(file, FallocateFlags::empty(), 0, 200).unwrap(),
+        |file| file.set_len(50).unwrap(),
+    ];
+    run_with_cluster("defaults", |cluster| {
+        let files = [0, 1, 2, 3].map(|index| {
+            let [writer, file] = [0, 1].map(|mount_index| cluster.open_file(mount_index, &index.to_string()));
+            writer.write_all_at(&[1; 100], 0).unwrap();
+            (writer, Arc::new(file))
+        });
+        let pause = pause_storage_servers(cluster);
+        let callers = Vec::from_iter(files.iter().zip(calls).map(|((_, file), call)| {
+            let file = file.clone();
+            std::thread::spawn(move || call(&file))
+        }));
+        wait_until("all sizes are inflated", || files.iter().all(|(_, file)| is_inflated(file)));
+        let readers = files.each_ref().map(|(_, file)| {
+            let file = file.clone();
+            std::thread::spawn(move || {
+                (read_with_sendfile(&file, 0, 1000).len(), file.metadata().unwrap().len())
+            })
+        });
+        drop(pause);
+        callers.into_iter().for_each(|caller| caller.join().unwrap());
+        for (((_, file), reader), size) in files.iter().zip(readers).zip([100, 100, 200, 50]) {
+            let (length, reported_size) = reader.join().unwrap();
+            assert!([100, size].contains(&length), "sendfile copied {length} of {size} bytes");
+            assert!([100, size as u64].contains(&reported_size), "st_size is {reported_size}, not {size}");
+            assert_eq!(read_with_sendfile(file, 0, 1000).len(), size);
+        }
+    });
+}
