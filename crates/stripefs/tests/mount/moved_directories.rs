@@ -1,6 +1,11 @@
 //! Directories that another mount has renamed.
 
 use std::fs;
+use std::io::ErrorKind;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::support::{SharedDirectory, run_in_parallel};
 use crate::workers::{REPLACE, inject_fault, run_with_cluster};
@@ -75,4 +80,49 @@ fn directory_opens_while_another_mount_replaces_it() {
             fs::File::open(directory.get_path(0, "entry")).unwrap();
         }
     });
+}
+
+#[test]
+fn one_of_two_concurrent_renames_of_a_name_succeeds() {
+    let directory = SharedDirectory::create();
+    for index in 0..200 {
+        let names = [format!("job-{index}"), format!("claimed-{index}")];
+        let path = directory.get_path(0, &names[0]);
+        if index % 2 == 0 { fs::create_dir(path) } else { std::os::unix::fs::symlink("target", path) }
+            .unwrap();
+        let errors = Mutex::new(Vec::new());
+        run_in_parallel(2, |rank| {
+            // The delay varies the order of the requests.
+            std::thread::sleep(Duration::from_micros(rank as u64 * index * 15));
+            let result = fs::rename(directory.get_path(rank, &names[0]), directory.get_path(rank, &names[1]));
+            errors.lock().unwrap().extend(result.err().map(|error| error.kind()));
+        });
+        assert_eq!(errors.into_inner().unwrap(), [ErrorKind::NotFound], "{names:?}");
+    }
+}
+
+#[test]
+fn removal_beside_a_remote_exchange_keeps_the_other_directory_usable() {
+    let directory = SharedDirectory::create();
+    for index in 0..100 {
+        let get_path = |mount_index, name| directory.get_path(mount_index, &format!("{name}-{index}"));
+        for name in ["spool", "other", "source"] {
+            fs::create_dir(get_path(0, name)).unwrap();
+        }
+        fs::create_dir(get_path(0, "spool").join("entry")).unwrap();
+        let _cached_inode = fs::File::open(get_path(0, "spool")).unwrap();
+        run_in_parallel(2, |rank| {
+            let path = get_path(rank, "spool");
+            if rank == 1 {
+                return renameat_with(CWD, path, CWD, get_path(1, "other"), RenameFlags::EXCHANGE).unwrap();
+            }
+            // The delay varies the order of the requests.
+            std::thread::sleep(Duration::from_micros(index * 20));
+            let result =
+                if index % 2 == 0 { fs::remove_dir(path) } else { fs::rename(get_path(0, "source"), path) };
+            let error = result.err().map(|error| error.kind());
+            assert!(matches!(error, None | Some(ErrorKind::DirectoryNotEmpty)), "{error:?}");
+        });
+        assert!(get_path(0, "other").join("entry").is_dir(), "index={index}");
+    }
 }
