@@ -2,14 +2,15 @@
 
 **Found by.** An independent tester (a model).
 
-**How it showed.** Two mounts called `rename("job", "job.claimed")` at once, and both succeeded.
+**How it showed.** Two mounts called `rename("job", "job.claimed")` at once, and both succeeded for 140 of 2,000 jobs. After the fix, none did.
 
 **Cause.** The kernel looks up the source and then the target. If the other mount's rename falls between them, both have the same file. The kernel takes them for hard links, and returns 0 without a request.
 
 **Fix.** The kernel checks a directory's permissions before every lookup, except between these two. So the mount recognizes them as one thread's lookups without an attribute request in between.
 If they have the same file, and the source is not still another hard link of it, the second fails with `ESTALE`. The kernel then repeats the call.
 
-**What remains.** The kernel repeats a call only once, so a second such race returns `ESTALE`, without any change. Callers outside the mount's PID namespace have no thread ID, and by the source keep the bug.
+**What remains.** The kernel repeats a call only once, so a second such race returns `ESTALE`, without any change. With three mounts in tight loops on the same names,
+46 of 2,049 exchanges and 3 of 1,119 renames got that error. Callers outside the mount's PID namespace have no thread ID, and keep the bug (`renames_outside_pid_namespace_both_succeed`).
 
 **Test.** `moved_directories::one_of_two_concurrent_renames_of_a_name_succeeds`, `only_lookups_of_one_thread_without_a_permission_check_belong_to_a_rename`.
 

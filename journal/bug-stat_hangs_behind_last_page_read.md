@@ -11,6 +11,6 @@ the same page.
 
 **Fix.** A refresh with the size that the kernel already has makes it touch no page, so it omits both the fetch and the invalidation.
 
-**What remains.** By the source, a refresh that changes the size still waits for that read.
+**What remains.** A refresh that changes the size still waits for that read (`stat_after_truncate_waits_for_page_read`).
 
 **Test.** `page_reads::stat_returns_while_a_page_read_waits_for_the_tier`.
