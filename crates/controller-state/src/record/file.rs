@@ -185,6 +185,16 @@ impl FileRecord {
             && self.confirmed_generation.max(committed) >= self.barrier_generation
     }
 
+    /// No client writes to a sealed file, and a returned disk gets the generation before it serves. So a lost object
+    /// must not make the others unreadable, unless the record has to keep a truncate for it.
+    pub fn can_omit_lost_objects(&self) -> bool {
+        self.seal_state == SealState::Sealed
+            && self
+                .pending_changes
+                .iter()
+                .all(|change| change.truncate_offset.or(change.backing_length).is_none())
+    }
+
     /// Returns whether no object's history can grow in the current generation.
     pub fn is_immutable(&self) -> bool {
         self.seal_state == SealState::Sealed

@@ -30,6 +30,8 @@ pub struct GenerationState {
     /// Until then the file is sealed as soon as it has no writer.
     seal_demand_end: BootTime,
     revoked_generation: Generation,
+    /// At the last exchange of the lock state.
+    had_fill: bool,
     pub(super) barriers: BarrierTimer,
     /// The earliest time at which the frozen objects are asked for their writes again.
     pub next_write_query_time: BootTime,
@@ -67,17 +69,17 @@ impl Reconciler {
         if std::mem::replace(&mut self.generation.revoked_generation, record.generation) < record.generation {
             locks.revoke_locks(self.file, record.generation);
         }
+        // The stored bytes that a client has cached during a fill are an estimate.
+        if std::mem::replace(&mut self.generation.had_fill, record.get_fill().is_some())
+            && !self.generation.had_fill
+        {
+            locks.recall_read_leases(self.file);
+        }
         record.seal_state == SealState::Unsealed && locks.has_writers(self.file)
     }
 
     pub(super) fn update_committed_generation(&mut self, &Step { record, cluster, .. }: &Step) {
-        // No client writes to a sealed file, and a returned disk gets the generation before it serves. So a lost object
-        // must not make the others unreadable, unless the record has to keep a truncate for it.
-        let omits_lost_objects = record.seal_state == SealState::Sealed
-            && record
-                .pending_changes
-                .iter()
-                .all(|change| change.truncate_offset.or(change.backing_length).is_none());
+        let omits_lost_objects = record.can_omit_lost_objects();
         let objects = record.objects.iter();
         let generations = objects.map(|object| match omits_lost_objects && is_object_lost(cluster, object) {
             true => record.generation,

@@ -88,7 +88,7 @@ impl Controller {
                 self.runtime.sleep(RETRY_DELAY).await;
                 return Err(error);
             } else if elapsed >= MAX_WAIT {
-                return Err(self.describe_blocker(request.file, &record));
+                return Err(self.describe_blocker(request.file, &record, pending_write.is_none()));
             } else if subscription.take_if(|current| current.progress.has_ended).is_some() {
                 self.runtime.sleep(RETRY_DELAY).await;
                 continue;
@@ -110,9 +110,11 @@ impl Controller {
         }
     }
 
-    fn describe_blocker(&self, file: FileId, record: &FileRecord) -> MetadataError {
+    fn describe_blocker(&self, file: FileId, record: &FileRecord, is_read: bool) -> MetadataError {
         let cluster = self.cluster.read();
-        if let Some(object) = record.objects.iter().find(|object| is_object_lost(&cluster, object)) {
+        if let Some(object) = record.objects.iter().find(|object| is_object_lost(&cluster, object))
+            && !(is_read && record.can_omit_lost_objects())
+        {
             return MetadataError::ObjectLost { file, object: object.id };
         }
         MetadataError::Unavailable(match record.objects.iter().find(|object| !object.is_activated) {
@@ -177,7 +179,7 @@ impl Controller {
     pub async fn wait_until_in_effect(self: &Arc<Self>, file: FileId) -> Result<(), MetadataError> {
         match self.runtime.run_with_timeout(MAX_WAIT, self.wait_for_barrier(file)).await {
             Ok(result) => result,
-            Err(_) => Err(self.describe_blocker(file, &self.load_file(file)?)),
+            Err(_) => Err(self.describe_blocker(file, &self.load_file(file)?, false)),
         }
     }
 

@@ -382,3 +382,26 @@ async fn a_restriped_file_that_was_moved_and_punched_reports_only_its_data() {
     file.punch_hole(0..6 * UNIT).await.unwrap();
     assert_eq!(client.stat_path(ROOT, "/file").await.unwrap().stored_bytes, 2 * UNIT);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_end_of_a_fill_invalidates_the_cached_stored_bytes() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    client.enable_cache();
+    let file = open_striped(&client, 2).await;
+    file.write_at(60 * UNIT, create_data(1, 40 * UNIT)).await.unwrap();
+    let (administration, change) = (client.get_administration(), StripingChange::default());
+    administration
+        .start_conversion(file.get_id(), change, Placement::default(), Some(UNIT / 4))
+        .await
+        .unwrap();
+    sleep_seconds(2).await;
+    file.write_at(0, create_data(2, 8 * UNIT)).await.unwrap();
+    drop(file);
+    let mut unit_counts = Vec::new();
+    for _ in 0..400 {
+        unit_counts.push(client.stat_path(ROOT, "/file").await.unwrap().stored_bytes / UNIT);
+        sleep_seconds(1).await;
+    }
+    assert_eq!(unit_counts.last(), Some(&48), "{unit_counts:?}");
+}

@@ -133,3 +133,28 @@ fn absent_disks_whose_data_was_rebuilt_are_no_loss() {
     wait_for_labels(cluster, 0, 3);
     model.verify_files(cluster, &cluster.restore_metadata("backups --lost storage-[0-1]", 0..2, 0));
 }
+
+#[test]
+fn a_read_of_a_damaged_file_waits_for_the_server_of_an_intact_stripe() {
+    let (cluster, mut model) = (&TestCluster::start(4, 1), Model::default());
+    // Three objects use every pair of the three servers, so the loss of two servers takes exactly one.
+    model.create_file(cluster, "file", "-c 3 -S 1M -o 1-3", KIB);
+    let lost_servers = Vec::from_iter(cluster.list_object_servers("file").remove(1));
+    let survivor = (1..4).find(|server| !lost_servers.contains(&(*server as u64))).unwrap();
+    cluster.run_command("metadata backup backups");
+    cluster.prepare_restore([0, survivor]);
+    let command = format!(
+        "metadata restore --json backups --lost storage-{},storage-{}",
+        lost_servers[0], lost_servers[1]
+    );
+    let output = cluster.build_command(&command).output().unwrap().stdout;
+    let report = Vec::from_iter(output.lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap()));
+    cluster.kill_node(NodeName::for_storage(survivor)).unwrap();
+    cluster.run_command("cluster start meta-0 meta-1 meta-2 mount-0");
+    let path = model.get_path(cluster, &report, "file");
+    let reader = std::thread::spawn(move || File::open(path)?.read_exact_at(&mut [0], 0));
+    // The leader answers a layout request sooner. The result must not depend on this duration.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    cluster.run_command(&format!("cluster start storage-{survivor}"));
+    reader.join().unwrap().unwrap();
+}
