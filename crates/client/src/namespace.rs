@@ -50,6 +50,16 @@ impl Client {
         self.context.look_up_name(user, parent, name).await
     }
 
+    /// Returns whether both entries, each a parent and a name, have had one file at the same time during the call.
+    /// A concurrent change of that file's names or attributes can make the result false.
+    #[doc(hidden)]
+    pub async fn are_hard_links(&self, user: &User, entries: [(FileId, &[u8]); 2]) -> Result<bool> {
+        let first = self.look_up_inexact(user, entries[0].0, entries[0].1).await?;
+        let second = self.look_up_inexact(user, entries[1].0, entries[1].1).await?;
+        // Unlike a write, a rename updates the stored change time.
+        Ok((first.file, first.change_time) == (second.file, second.change_time))
+    }
+
     /// Returns exact attributes. It asks the file's objects if it has writers.
     pub async fn get_attributes(&self, file: FileId) -> Result<Attributes> {
         self.complete_attributes(self.context.get_stored_attributes(file).await?).await

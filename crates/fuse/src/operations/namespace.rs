@@ -32,23 +32,15 @@ impl FileSystem {
         let lookup = Lookup { parent, name: name.into(), result: file };
         let source = self.recent_lookups.lock().record_lookup(caller.thread_id, lookup);
         let attributes = result.map_err(to_errno)?;
-        if let Some(source) = source
-            && !Box::pin(self.is_second_link(caller, &source, &attributes)).await
-        {
-            // Another mount has moved the source to the target. The kernel repeats the `rename` after this error.
-            return Err(Errno::ESTALE);
+        if let Some(source) = source {
+            let entries = [(source.parent, &*source.name), (parent, name)];
+            if !Box::pin(self.client.are_hard_links(&caller.get_user(), entries)).await.unwrap_or(false) {
+                // Another mount has moved the source to the target. The kernel repeats the `rename` after this error.
+                return Err(Errno::ESTALE);
+            }
         }
         self.record_entry(caller, parent, name, &attributes);
         self.prepare_reply(&attributes, !connection.secret_directory.is_open()).await
-    }
-
-    /// Returns whether the name of `source` is still another hard link of `target`.
-    async fn is_second_link(&self, caller: &Caller, source: &Lookup, target: &Attributes) -> bool {
-        if target.kind == FileKind::Directory || target.link_count < 2 {
-            return false;
-        }
-        let result = self.client.look_up_name(&caller.get_user(), source.parent, &source.name).await;
-        result.is_ok_and(|attributes| attributes.file == target.file)
     }
 
     pub(crate) async fn set_attributes(
