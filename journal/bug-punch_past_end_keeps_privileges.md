@@ -1,13 +1,12 @@
-# A punch in an empty file kept a later set-ID bit
+# A punch in an empty file keeps a later set-ID bit (open)
 
 **Found by.** The project.
 
-**How it showed.** The mode 4755, set after the `open`, survived an ordinary user's punch.
+**How it showed.** The mode 4755, set after the `open`, survived an ordinary user's punch. No byte changed.
 
 **Cause.** The mount learns of a new privilege from the next layout for writing, and a punch past the end needs none.
 
-**Fix.** Before such a punch, the mount asks the metadata service for the privileges.
+**Failed attempt.** The mount asked the metadata service for the privileges before such a punch. That cleared the bit, but
+[blocked the file's writes in an outage](bug-punch_past_end_waits_in_metadata_outage.md), which is worse, so it was removed.
 
-**Test.** `permissions::punch_in_an_empty_file_clears_a_later_set_user_id_bit`.
-
-**Cost.** Each punch queries the size once more. One past the end waits for the metadata service.
+**Test.** The expected-failure test `punch_past_end_keeps_privileges`.

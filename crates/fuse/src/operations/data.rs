@@ -132,9 +132,6 @@ impl FileSystem {
         let open_file = self.files.get(handle)?;
         let request = open_file.inode.begin_locked_request(LockHolder::Allocation);
         self.clear_privileges(caller, &open_file, false).await?;
-        if mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
-            self.clear_privileges_for_punch(caller, &open_file, range.start).await?;
-        }
         let extends = !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
         let change_range = async {
             if !mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {

@@ -17,14 +17,6 @@ use crate::request::Caller;
 
 pub(super) const CAPABILITIES_ATTRIBUTE: &[u8] = b"security.capability";
 
-fn must_clear_privileges(privileges: Privileges, caller: &Caller, lacks_capability: bool) -> bool {
-    match privileges {
-        Privileges::Absent => false,
-        Privileges::Kept => caller.uid != 0 || lacks_capability,
-        Privileges::Cleared => true,
-    }
-}
-
 impl FileSystem {
     /// Handles a request for the size of an attribute. Before a size change, the kernel looks for privileges to clear.
     pub(crate) async fn handle_attribute_probe(&self, file: FileId, name: &[u8]) -> Result<()> {
@@ -45,42 +37,12 @@ impl FileSystem {
         {
             return Ok(privileges);
         }
-        let privileges = self.fetch_privileges(file).await?;
-        *inode.privileges.lock() = Some((generation, privileges));
-        Ok(privileges)
-    }
-
-    async fn fetch_privileges(&self, file: &File) -> Result<Privileges> {
         let root = User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
         // Boxed to keep the future of a write small.
-        Box::pin(self.client.get_privileges(&root, file.get_id())).await.map_err(to_errno)
-    }
-
-    /// Precedes a punch at `offset`. Past the end of the file, it fetches no layout that would show a new privilege.
-    pub(super) async fn clear_privileges_for_punch(
-        &self,
-        caller: &Caller,
-        open_file: &OpenFile,
-        offset: u64,
-    ) -> Result<()> {
-        if offset >= open_file.file.get_size().await.map_err(to_errno)?
-            && must_clear_privileges(self.fetch_privileges(&open_file.file).await?, caller, false)
-        {
-            self.remove_privileges(caller, open_file).await?;
-        }
-        Ok(())
-    }
-
-    async fn remove_privileges(
-        &self,
-        caller: &Caller,
-        OpenFile { file, inode, .. }: &OpenFile,
-    ) -> Result<()> {
-        let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
-        let result =
-            Box::pin(self.client.set_attributes(&caller.get_user(), file.get_id(), changes, true)).await;
-        inode.record_attributes(&result.map_err(to_errno)?);
-        Ok(())
+        let privileges =
+            Box::pin(self.client.get_privileges(&root, file.get_id())).await.map_err(to_errno)?;
+        *inode.privileges.lock() = Some((generation, privileges));
+        Ok(privileges)
     }
 
     /// Precedes a change of the content. `lacks_capability` tells that the kernel has found no `CAP_FSETID`.
@@ -92,9 +54,17 @@ impl FileSystem {
     ) -> Result<()> {
         let OpenFile { file, inode, .. } = open_file;
         let generation = file.get_generation();
-        if must_clear_privileges(self.query_privileges(file, inode).await?, caller, lacks_capability) {
-            self.remove_privileges(caller, open_file).await?;
-            *inode.privileges.lock() = Some((generation, Privileges::Absent));
+        match self.query_privileges(file, inode).await? {
+            Privileges::Absent => {}
+            Privileges::Kept if caller.uid == 0 && !lacks_capability => {}
+            Privileges::Kept | Privileges::Cleared => {
+                let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
+                let result =
+                    Box::pin(self.client.set_attributes(&caller.get_user(), file.get_id(), changes, true))
+                        .await;
+                inode.record_attributes(&result.map_err(to_errno)?);
+                *inode.privileges.lock() = Some((generation, Privileges::Absent));
+            }
         }
         Ok(())
     }

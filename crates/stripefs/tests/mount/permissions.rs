@@ -263,14 +263,16 @@ fn allocation_by_root_keeps_the_set_id_bits_of_a_file_with_a_capability() {
     }
 }
 
+/// A request for the file's privileges would wait for the replicas.
 #[test]
-fn punch_in_an_empty_file_clears_a_later_set_user_id_bit() {
-    let directory = SharedDirectory::create();
-    let (file, path) = (open_file(&directory.get_path(0, "program")), directory.get_path(1, "program"));
-    for _ in 0..2 {
-        set_mode(&path, 0o4755);
+fn punch_past_the_end_needs_no_metadata_replica() {
+    crate::workers::run_with_cluster("defaults", |cluster| {
+        let file = cluster.open_file(0, "file");
+        file.write_all_at(b"data", 0).unwrap();
+        let replicas = cluster.list_nodes(stripefs_local::NodeKind::Metadata).unwrap();
+        replicas.iter().for_each(|node| cluster.pause_node(*node).unwrap());
         let mode = rustix::fs::FallocateFlags::PUNCH_HOLE | rustix::fs::FallocateFlags::KEEP_SIZE;
-        rustix::fs::fallocate(&file, mode, 0, 10).unwrap();
-        assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, 0o755);
-    }
+        rustix::fs::fallocate(&file, mode, 4, 10).unwrap();
+        replicas.iter().for_each(|node| cluster.resume_node(*node).unwrap());
+    });
 }
