@@ -123,6 +123,12 @@ impl RestoreAncestry {
         self.0.last().copied()
     }
 
+    /// Returns whether this cluster has the last restore of `other`, if there is one, and a later one.
+    pub fn descends_from(&self, other: &Self) -> bool {
+        self.get_last_restore() > other.get_last_restore()
+            && other.get_last_restore().is_none_or(|restore| self.0.contains(&restore))
+    }
+
     /// Returns whether a restore has led to this cluster from a state that precedes `backup`, whose cluster has `other`.
     pub fn has_abandoned(&self, other: &Self, backup: BackupId) -> bool {
         let restore = other.get_last_restore();

@@ -101,9 +101,14 @@ pub(crate) async fn register_server(
     let collect_evidence = |store: &Arc<dyn Store>| {
         let store = store.clone();
         runtime.run_blocking(move || {
-            let DiskLabel { incarnations, metadata_position: position, last_epoch, .. } = store.get_label();
+            let DiskLabel { incarnations, metadata_position: position, last_epoch, restore_hints } =
+                store.get_label();
             let last_replica = find_last_replica(&*store).unwrap_or_default();
-            DiskEvidence { incarnations, metadata: MetadataEvidence { position, last_replica, last_epoch } }
+            DiskEvidence {
+                incarnations,
+                metadata: MetadataEvidence { position, last_replica, last_epoch },
+                ancestry: restore_hints.ancestry,
+            }
         })
     };
     let incarnation = runtime.get_random();

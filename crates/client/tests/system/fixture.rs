@@ -229,14 +229,18 @@ impl Cluster {
         let metadata = MetadataService::start(runtime.clone(), link, store, options);
         cluster.services.lock().insert(get_address(METADATA_HOST), metadata);
         for host in 1..=server_count {
-            let link = cluster.start_server(host, &configure).await;
+            let link = cluster.start_server(host, &configure).await.unwrap();
             cluster.server_links.push(link);
         }
         sleep_seconds(1).await;
         cluster
     }
 
-    async fn start_server(&self, host: u8, configure: impl Fn(u8, &mut StorageOptions)) -> Arc<Link> {
+    async fn start_server(
+        &self,
+        host: u8,
+        configure: impl Fn(u8, &mut StorageOptions),
+    ) -> std::result::Result<Arc<Link>, String> {
         // The link of a server works only while its address is taken.
         let placeholder = self.services.lock()[&get_address(METADATA_HOST)].clone();
         self.services.lock().insert(get_address(host), placeholder);
@@ -249,9 +253,9 @@ impl Cluster {
         let address = options.address;
         let disk = self.disks[usize::from(host) - 1].clone();
         let server = StorageServer::start(self.runtime.clone(), link.clone(), metadata, options, vec![disk]);
-        let server = server.await.unwrap();
+        let server = server.await.map_err(|error| error.to_string())?;
         self.services.lock().insert(address, server);
-        link
+        Ok(link)
     }
 
     /// Replaces the server at `index` by a new process on `disk`, as after a reboot.
@@ -265,9 +269,19 @@ impl Cluster {
         disk: Arc<MemoryStore>,
         configure: impl Fn(u8, &mut StorageOptions),
     ) {
+        self.try_restart_server(index, disk, configure).await.unwrap();
+    }
+
+    pub async fn try_restart_server(
+        &mut self,
+        index: usize,
+        disk: Arc<MemoryStore>,
+        configure: impl Fn(u8, &mut StorageOptions),
+    ) -> std::result::Result<(), String> {
         self.server_links[index].set_interceptor(|_| Fault::Refuse);
         (self.disks[index], self.change_durations[index]) = start_disk(disk);
-        self.server_links[index] = self.start_server(index as u8 + 1, configure).await;
+        self.server_links[index] = self.start_server(index as u8 + 1, configure).await?;
+        Ok(())
     }
 
     pub fn create_link(&self, role: Role, host: u8) -> Arc<Link> {

@@ -211,3 +211,25 @@ async fn the_epoch_in_the_label_of_another_cluster_is_no_evidence_of_a_rollback(
     timeout(CALL_TIMEOUT, cluster.restart_server(0, disk)).await.unwrap();
     assert_eq!(client.get_administration().get_status().await.unwrap().data.suspension, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_referenced_disk_that_has_joined_a_later_restore_proves_a_rollback() {
+    for is_referenced in [false, true] {
+        let mut cluster = Cluster::start().await;
+        let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+        let (file, mut server) = (open_striped(&client, 1).await, 0);
+        if is_referenced {
+            file.write_at(0, create_data(1, 10)).await.unwrap();
+            [server, _] = find_servers(&client, &file).await;
+        }
+        let disk = cluster.disks[server].take_snapshot();
+        let mut label = disk.get_label();
+        let position = label.metadata_position.as_mut().unwrap();
+        (position.cluster, position.timeline) = (!position.cluster, !position.timeline);
+        label.last_epoch.0 += 1 << 20;
+        label.restore_hints.ancestry.add_restore(label.last_epoch, Default::default());
+        disk.write_label(label).unwrap();
+        assert_eq!(cluster.try_restart_server(server, disk, |_, _| {}).await.is_err(), is_referenced);
+        assert_eq!(is_rollback_detected(&client).await, is_referenced);
+    }
+}

@@ -4,10 +4,10 @@ use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::lineage::AdmitServer;
 use stripefs_controller_state::command::membership::Register;
 use stripefs_controller_state::command::timeline::Witness;
-use stripefs_controller_state::record::tables::RESTORE_ANCESTRY;
+use stripefs_controller_state::record::tables::{RESTORE_ANCESTRY, TargetCounts};
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_protocol::metadata::{
-    DiskIdentity, JoinCluster, MetadataError, RegisterServer, Registration, TargetRegistration,
+    DiskEvidence, DiskIdentity, JoinCluster, MetadataError, RegisterServer, Registration, TargetRegistration,
 };
 
 use crate::Controller;
@@ -48,6 +48,19 @@ impl Controller {
         Some((registration, target.durable_counter))
     }
 
+    /// A restore changes the cluster's ID. A reused disk of an unrelated cluster has no referenced replica.
+    fn has_joined_later_restore(
+        &self,
+        identity: &DiskIdentity,
+        disk: &DiskEvidence,
+    ) -> Result<bool, MetadataError> {
+        let Some((TargetRegistration { target, .. }, _)) = self.find_disk(identity) else { return Ok(false) };
+        self.read_state(|view, _| {
+            Ok(disk.ancestry.descends_from(&RESTORE_ANCESTRY.get_row(view, &())?.unwrap_or_default())
+                && TargetCounts::load(view, target)?.referenced_replica_count > 0)
+        })
+    }
+
     async fn check_disk_evidence(
         &self,
         JoinCluster { server, disks, .. }: &JoinCluster,
@@ -55,7 +68,10 @@ impl Controller {
         let mut has_evidence = false;
         for ((identity, _), disk) in server.disks.iter().zip(disks) {
             let (name, mut evidence) = (server.name.clone(), disk.metadata);
-            if evidence.position.is_some() && !self.is_own_evidence(&evidence) {
+            if evidence.position.is_some()
+                && !self.is_own_evidence(&evidence)
+                && !self.has_joined_later_restore(identity, disk)?
+            {
                 (evidence.position, evidence.last_epoch) = Default::default();
             }
             if evidence.position.is_some() || self.find_disk(identity).is_some() {

@@ -50,6 +50,8 @@ pub struct DiskEvidence {
     /// As in [`DiskLabel`].
     pub incarnations: Vec<u64>,
     pub metadata: MetadataEvidence,
+    /// Of the cluster that `metadata` is from.
+    pub ancestry: crate::inventory::RestoreAncestry,
 }
 
 /// Why the leader serves no client.
