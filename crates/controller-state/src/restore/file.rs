@@ -244,8 +244,10 @@ pub fn restore_file(
     // Without objects, nothing shows which generations the file has had, or that absent disks have no later data.
     let has_objects = !update.record.objects.is_empty();
     if !is_unchanged || !has_objects {
+        let may_lack_label =
+            all_evidence.copies.iter().any(|copy| copy.has_unreadable_update || copy.manifest.is_none());
         let is_doubtful = matches!(outcome, FileOutcome::Outdated | FileOutcome::Damaged)
-            || (!has_objects && disks.can_hide_objects());
+            || (!has_objects && (disks.can_hide_objects() || may_lack_label));
         if is_doubtful {
             // The label of this branch would hide the original history from a repeated restore.
             PENDING_MANIFESTS.delete_row(update.transaction, &file);

@@ -78,6 +78,7 @@ fn restore_replicas(
         id: COPY.id,
         data_bytes: COPY.size,
         label: None,
+        has_unreadable_update: false,
         manifest: Some((COPY, FileDescription::default())),
     };
     let evidence = FileEvidence {
@@ -92,6 +93,21 @@ fn restore_replicas(
     let (restorer, mut view) = (Restorer(evidence, disks, OnceLock::new()), MemoryView::default());
     view.apply_command(&restorer, &[]).unwrap();
     (restorer.2.into_inner().unwrap(), FILES.get_row(&view, &FILE).unwrap().unwrap())
+}
+
+#[test]
+fn a_released_file_with_an_unreadable_update_continues_in_a_new_branch() {
+    for has_unreadable_update in [false, true] {
+        let manifest = Some((COPY, FileDescription::default()));
+        let copy =
+            FoundCopy { id: COPY.id, data_bytes: COPY.size, label: None, has_unreadable_update, manifest };
+        let evidence = FileEvidence { replicas: Vec::new(), copies: vec![copy] };
+        let mut view = MemoryView::default();
+        view.apply_command(&Restorer(evidence, RestoredDisks::default(), OnceLock::new()), &[]).unwrap();
+        let record = FILES.get_row(&view, &FILE).unwrap().unwrap();
+        assert!(record.is_released());
+        assert_eq!(record.generation.get_branch(), u64::from(has_unreadable_update));
+    }
 }
 
 #[test]

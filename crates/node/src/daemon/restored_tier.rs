@@ -22,12 +22,12 @@ async fn count_data_bytes(reader: &CopyReader, length: u64) -> Result<u64, Archi
     Ok(data_bytes)
 }
 
-/// Returns the copy with its file, and whether all that the restore needs was read, or `None` if its upload has not finished.
+/// Returns the copy and its file, or `None` if its upload has not finished.
 async fn describe_copy(
     restore: &Restore,
     archive: &Archive,
     id: ArchiveCopyId,
-) -> Result<Option<((Option<FileId>, FoundCopy), bool)>> {
+) -> Result<Option<(Option<FileId>, FoundCopy)>> {
     let error = match archive.open_copy_with_readable_updates(id).await {
         Ok((reader, update_error)) => {
             let Manifest { copy, description, label, chunks } = reader.get_manifest().clone();
@@ -46,8 +46,14 @@ async fn describe_copy(
                     "stripefs: {error}; file {file} may get an earlier size, owner or striping"
                 ));
             }
-            let found = FoundCopy { id, manifest: Some((copy, description)), label, data_bytes };
-            return Ok(Some(((Some(file), found), update_error.is_none())));
+            let found = FoundCopy {
+                id,
+                manifest: Some((copy, description)),
+                label,
+                has_unreadable_update: update_error.is_some(),
+                data_bytes,
+            };
+            return Ok(Some((Some(file), found)));
         }
         Err(error) => error,
     };
@@ -60,7 +66,10 @@ async fn describe_copy(
             print_diagnostic(format_args!("stripefs: {error}; the copy stays in the tier without a file"))
         }
     }
-    Ok(Some(((file, FoundCopy { id, manifest: None, label: None, data_bytes: 0 }), file.is_some())))
+    Ok(Some((
+        file,
+        FoundCopy { id, manifest: None, label: None, has_unreadable_update: false, data_bytes: 0 },
+    )))
 }
 
 /// Returns the tier of the backup, with its access keys unless another option makes them needless.
@@ -128,8 +137,9 @@ async fn list_copies(restore: &Restore, tier: &TierConfiguration, location: &Tie
         let reads =
             stream::iter(archive.list_copies(group).await?).map(|id| describe_copy(restore, &archive, id));
         let copies: Vec<_> = reads.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
-        is_complete &= copies.iter().flatten().all(|(_, is_read)| *is_read);
-        block_in_place(|| restore.add_copies(copies.into_iter().flatten().map(|(copy, _)| copy).collect()))?;
+        is_complete &=
+            copies.iter().flatten().all(|(file, copy)| file.is_some() && !copy.has_unreadable_update);
+        block_in_place(|| restore.add_copies(copies.into_iter().flatten().collect()))?;
     }
     Ok(is_complete)
 }
