@@ -14,7 +14,7 @@ use crate::{Archive, CopyReader, Result};
 
 /// A tier deletes only directories, so each update has one.
 const OBJECT_NAME: &str = "update";
-const MAX_LISTING_COUNT: usize = 3;
+const MAX_LISTING_COUNT: usize = 10;
 const MAX_WRITE_COUNT: usize = 3;
 
 fn merge_updates(first: ManifestUpdate, second: ManifestUpdate) -> ManifestUpdate {
@@ -62,7 +62,7 @@ impl Archive {
         let (parent, mut updates) = (self.get_update_directory(copy), BTreeMap::new());
         let mut empty_directories = BTreeSet::new();
         for _ in 0..MAX_LISTING_COUNT {
-            let mut is_complete = true;
+            let previous_directories = std::mem::take(&mut empty_directories);
             for (name, size) in self.tier.list_directory(&parent).await? {
                 if size.is_some() {
                     continue;
@@ -71,11 +71,11 @@ impl Archive {
                 match self.read_update(&directory).await {
                     Err(error @ ArchiveError::Unavailable(_)) => return Err(error),
                     // It was merged into a new one, or, if it is listed again, its write has not finished.
-                    Err(ArchiveError::Missing { .. }) => is_complete &= !empty_directories.insert(directory),
+                    Err(ArchiveError::Missing { .. }) => _ = empty_directories.insert(directory),
                     result => _ = updates.insert(directory, result),
                 }
             }
-            if is_complete {
+            if empty_directories.is_empty() || empty_directories == previous_directories {
                 return Ok(updates);
             }
         }

@@ -270,3 +270,21 @@ async fn a_corrupt_update_is_an_error_until_an_update_with_all_fields_replaces_i
     }
     assert_eq!(fixture.archive.open_updated_copy(COPY_ID).await.unwrap().get_manifest().get_file_size(), 1);
 }
+
+#[tokio::test]
+async fn a_listing_has_a_replaced_directory_or_its_replacement() {
+    let root = tempfile::tempdir().unwrap();
+    let tier = open_tier(&TierLocation::Directory { path: root.path().to_str().unwrap().into() }).unwrap();
+    let parent = root.path().join("updates");
+    fs::create_dir_all(parent.join("0")).unwrap();
+    let replacer = std::thread::spawn(move || {
+        for index in 0..2000 {
+            fs::create_dir(parent.join((index + 1).to_string())).unwrap();
+            fs::remove_dir(parent.join(index.to_string())).unwrap();
+        }
+    });
+    while !replacer.is_finished() {
+        assert_ne!(tier.list_directory("updates").await, Ok(Vec::new()));
+    }
+    replacer.join().unwrap();
+}

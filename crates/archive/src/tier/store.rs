@@ -110,6 +110,22 @@ impl StoreTier {
     }
 }
 
+/// Includes one that is deleted meanwhile. `object_store` omits that, so it can list neither a directory nor its replacement.
+fn read_subdirectories(path: &std::path::Path) -> io::Result<Listing> {
+    let mut names = Listing::new();
+    for entry in std::fs::read_dir(path)? {
+        let entry = entry?;
+        // The type needs a `stat` only on a file system whose entries lack it.
+        if entry
+            .file_type()
+            .map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |kind| kind.is_dir())
+        {
+            names.extend(entry.file_name().into_string().map(|name| (name, None)));
+        }
+    }
+    Ok(names)
+}
+
 impl Tier for StoreTier {
     fn write_object<'a>(&'a self, key: &'a str, data: Bytes) -> BoxFuture<'a, Result<()>> {
         self.run_request(async move {
@@ -150,7 +166,21 @@ impl Tier for StoreTier {
             let listing = listing.map_err(|error| self.convert_error(error))?;
             let objects = listing.objects.into_iter().map(|object| (object.location, Some(object.size)));
             let entries = listing.common_prefixes.into_iter().map(|path| (path, None)).chain(objects);
-            Ok(entries.filter_map(|(path, size)| Some((path.filename()?.to_owned(), size))).collect())
+            let mut entries = Listing::from_iter(
+                entries.filter_map(|(path, size)| Some((path.filename()?.to_owned(), size))),
+            );
+            if let Some(path) = self.directory.as_ref().map(|root| root.join(directory)) {
+                let result = tokio::task::spawn_blocking(move || read_subdirectories(&path)).await;
+                match result.map_err(io::Error::other).flatten() {
+                    Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                        return Err(self.convert_error(error));
+                    }
+                    result => entries.extend(result.unwrap_or_default()),
+                }
+                entries.sort();
+                entries.dedup();
+            }
+            Ok(entries)
         })
     }
 
