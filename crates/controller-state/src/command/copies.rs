@@ -51,7 +51,11 @@ fn check_copy_count(view: &dyn View, copy_count: u8, pool: &Option<String>) -> R
     Ok(())
 }
 
-pub fn set_copy_count(transaction: &mut dyn Transaction, request: &SetCopyCount) -> Result<(), UpdateError> {
+pub fn set_copy_count(
+    transaction: &mut dyn Transaction,
+    request: &SetCopyCount,
+    schema_version: u8,
+) -> Result<(), UpdateError> {
     let &SetCopyCount { file, old_copy_count, copy_count, .. } = request;
     let mut update = FileUpdate::load(transaction, file)?;
     let mut striping = update.record.get_striping().into_owned();
@@ -72,7 +76,10 @@ pub fn set_copy_count(transaction: &mut dyn Transaction, request: &SetCopyCount)
         return Err(MetadataError::InvalidRequest(reason).into());
     }
     if copy_count > current_count {
-        check_copy_count(update.transaction, copy_count, &update.record.get_placement().pool)?;
+        let pool = update.record.get_placement().pool;
+        // The files of a retired pool use all servers. The commands of earlier versions refused them.
+        let is_retired = schema_version >= 4 && count_domains(update.transaction, &pool, &[])? == 0;
+        check_copy_count(update.transaction, copy_count, &pool.filter(|_| !is_retired))?;
     }
     update.record.set_striping(striping);
     update.record.striping.frozen_copy_count = None;

@@ -312,7 +312,7 @@ fn apply_change(
         }
         Change::SetCopyCount(request) => {
             namespace::get_regular_file(transaction, request.file)?;
-            encode_response(stripefs_controller_state::set_copy_count(transaction, &request))
+            encode_response(stripefs_controller_state::set_copy_count(transaction, &request, version))
         }
         Change::StartArchiveAction(request) => {
             let description = namespace::describe_file(transaction, request.file, now)?;

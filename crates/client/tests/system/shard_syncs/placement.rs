@@ -119,6 +119,29 @@ async fn a_new_file_inherits_a_renamed_pool_but_cannot_request_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_file_of_a_renamed_pool_gets_another_copy() {
+    let mut setup = start_pools(3, 0, 0).await;
+    let striping = Some(Striping { placement: select_pool("old"), ..Striping::default() });
+    let options = OpenOptions { striping, ..OpenOptions::for_creating(0o644) };
+    let file = setup.client.open_path(ROOT, "/file", &options).await.unwrap();
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    for index in 0..3 {
+        let disk = setup.cluster.disks[index].take_snapshot();
+        setup.cluster.restart_server_with(index, disk, |_, options| options.pool = Some("new".into())).await;
+    }
+    sleep_seconds(20).await;
+    let file = file.get_id();
+    let request =
+        |id| stripefs_protocol::metadata::SetCopyCount { id, file, old_copy_count: 2, copy_count: 3 };
+    setup.client.get_administration().call_with_id(request).await.unwrap();
+    sleep_seconds(20).await;
+    let Ok(StripingReport::File { objects, .. }) = setup.client.get_striping(file).await else {
+        panic!("the file has no layout")
+    };
+    assert_eq!(objects[0].replicas.iter().filter(|replica| replica.is_complete).count(), 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn every_shard_finds_a_destination_in_a_pool_that_shares_failure_domains() {
     let setup = start_pools(6, 6, 3).await;
     for index in 0..8 {
