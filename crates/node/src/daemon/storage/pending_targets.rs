@@ -17,10 +17,13 @@ const TIMEOUT_VARIABLE: &str = "STRIPEFS_TARGET_TIMEOUT_SECONDS";
 const DEFAULT_TIMEOUT_SECONDS: u32 = 20;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
 pub struct PendingTargets {
     timeout_seconds: u32,
     /// Each returns whether its target is usable.
     threads: Vec<(PathBuf, JoinHandle<bool>)>,
+    /// Outlasts a registration, so that targets that stall together share one timeout.
+    stalled_durations: BTreeMap<PathBuf, Duration>,
 }
 
 fn join_thread<T>(thread: JoinHandle<T>) -> T {
@@ -33,7 +36,7 @@ impl PendingTargets {
             Ok(text) => text.parse().with_context(|| format!("invalid {TIMEOUT_VARIABLE} {text:?}"))?,
             Err(_) => DEFAULT_TIMEOUT_SECONDS,
         };
-        Ok(Self { timeout_seconds, threads: Vec::new() })
+        Ok(Self { timeout_seconds, ..Self::default() })
     }
 
     pub fn list_directories(&self) -> impl Iterator<Item = &PathBuf> {
@@ -101,12 +104,12 @@ impl PendingTargets {
         None
     }
 
-    async fn wait_for_stalled_target(&self, targets: &[(PathBuf, Arc<impl Store>)]) -> usize {
-        let mut stalled_durations = vec![Duration::ZERO; targets.len()];
+    async fn wait_for_stalled_target(&mut self, targets: &[(PathBuf, Arc<impl Store>)]) -> usize {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             let healths: Vec<_> = targets.iter().map(|(_, store)| store.get_health()).collect();
-            for (index, duration) in stalled_durations.iter_mut().enumerate() {
+            for (index, (directory, _)) in targets.iter().enumerate() {
+                let duration = self.stalled_durations.entry(directory.clone()).or_default();
                 let is_stalled = healths[index] == DiskHealth::Stalled;
                 *duration = if is_stalled { *duration + POLL_INTERVAL } else { Duration::ZERO };
                 if duration.as_secs() > self.timeout_seconds.into() && healths.contains(&DiskHealth::Healthy)
@@ -157,7 +160,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_a_stalled_target_beside_a_healthy_one_ends_a_registration() {
-        let mut pending = PendingTargets { timeout_seconds: DEFAULT_TIMEOUT_SECONDS, threads: Vec::new() };
+        let mut pending = PendingTargets { timeout_seconds: DEFAULT_TIMEOUT_SECONDS, ..Default::default() };
         let stores = [MemoryStore::new(1), MemoryStore::new(2)];
         let mut targets = vec![("first".into(), stores[0].clone()), ("second".into(), stores[1].clone())];
         for (healths, expected) in [
@@ -174,5 +177,20 @@ mod tests {
 
         stores[1].set_health(DiskHealth::Healthy);
         assert!(join_thread(pending.threads.remove(0).1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn targets_that_stall_together_share_one_timeout() {
+        let mut pending = PendingTargets { timeout_seconds: DEFAULT_TIMEOUT_SECONDS, ..Default::default() };
+        let stores = [1, 2, 3].map(MemoryStore::new);
+        let mut targets: Vec<_> =
+            ["a", "b", "c"].map(PathBuf::from).into_iter().zip(stores.clone()).collect();
+        stores[1..].iter().for_each(|store| store.set_health(DiskHealth::Stalled));
+        let start_time = tokio::time::Instant::now();
+        for _ in 0..2 {
+            pending.run_registration(&mut targets, std::future::pending::<()>()).await;
+        }
+        assert!(start_time.elapsed() < Duration::from_secs(30));
+        stores.iter().for_each(|store| store.set_health(DiskHealth::Healthy));
     }
 }
