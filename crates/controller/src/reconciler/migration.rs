@@ -30,7 +30,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const DRAIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Replaces that pause while the file stays damaged, because each attempt copies all of its other bytes in vain.
 const DAMAGE_RETRY_DELAY: Duration = Duration::from_secs(60);
-const NO_INTACT_SOURCE: &str =
+pub(super) const NO_INTACT_SOURCE: &str =
     "some of its bytes have no intact copy; overwrite them, or release the file if it is archived";
 const NO_DESTINATION: &str =
     "no other active storage server in a suitable failure domain and pool is up and has space";

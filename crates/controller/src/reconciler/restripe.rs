@@ -16,7 +16,9 @@ use stripefs_protocol::metadata::{MigrationCause, WaitReason};
 use stripefs_protocol::storage::ObjectStatus;
 
 use super::admission::{Admission, build_request};
+use super::migration::NO_INTACT_SOURCE;
 use super::{Event, Reconciler, Step};
+use crate::routes::build_route;
 
 /// Writers wait at most this long for the seal, and then run for as long before the next try.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -61,6 +63,14 @@ impl Reconciler {
             let reason = "the file's pool has too few available failure domains for a rewrite; \
                           add a server, or move the file with `migrate -p` alone first";
             self.set_wait_reason(WaitReason::Retry(reason.into()));
+        }
+        // A partial copy never becomes complete. An automatic repack would be queued again at once.
+        if let Some((id, intent)) = &queued
+            && intent.get_cause() == MigrationCause::Manual
+            && record.objects.iter().any(|object| build_route(cluster, object).has_partial_copy)
+        {
+            let reason = NO_INTACT_SOURCE.into();
+            step.changes.push(FileChange::Migration(MigrationChange::Abort { id: *id, reason }));
         }
         let Some((id, intent)) = queued.filter(|_| is_ready) else {
             self.restripe.seal = None;

@@ -266,3 +266,32 @@ async fn a_read_during_a_fill_repairs_a_corrupt_frozen_copy() {
     let output = stripefs_engine::Store::read_range(&**disk, corrupt.location.replica, range).unwrap();
     assert_eq!(output.data.data, create_data(1, UNIT));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_restripe_of_partial_copies_is_aborted() {
+    let mut cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let (file, index) = rebuild_from_corrupt_copy(&mut cluster, &client).await;
+    cluster.restart_server(index, MemoryStore::new(101)).await;
+    sleep_seconds(20).await;
+    let (administration, change) = (client.get_administration(), StripingChange::default());
+    administration.start_conversion(file.get_id(), change, Placement::default(), None).await.unwrap();
+    sleep_seconds(5).await;
+    let status = administration.get_status().await.unwrap().data;
+    assert_eq!((status.queued_migration_count, status.running_migration_count), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_bytes_give_an_error_after_the_removal_of_a_partial_copy_without_a_spare() {
+    let mut cluster = Cluster::start_sized(2, Default::default(), |_, _| {}).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let (file, index) = rebuild_from_corrupt_copy(&mut cluster, &client).await;
+    cluster.restart_server(index, MemoryStore::new(101)).await;
+    sleep_seconds(20).await;
+    file.write_at(0, create_data(1, 1)).await.unwrap();
+    let Ok(StripingReport::File { objects, .. }) = client.get_striping(file.get_id()).await else {
+        panic!("the file has no layout")
+    };
+    destroy_servers(&cluster, &client, &objects[0].replicas[1..2]).await;
+    assert_lost(&file, 8 * UNIT - 1).await;
+}
