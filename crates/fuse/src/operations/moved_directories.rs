@@ -122,6 +122,13 @@ impl FileSystem {
         }
     }
 
+    /// Precedes the reply to a rename, after which the kernel moves its entry without a lookup.
+    pub(super) fn record_local_rename(&self, directory: FileId, parent: FileId, name: &[u8]) {
+        if let Some(entry) = self.directory_entries.lock().entries.get_mut(&directory) {
+            *entry = KernelEntry { parent, name: name.into(), change_time: Timestamp::default() };
+        }
+    }
+
     /// Completes the move that the caller's previous lookup may have failed to make.
     pub(super) async fn complete_pending_move(&self, caller: &Caller) {
         let pending_move = {

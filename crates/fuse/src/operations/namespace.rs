@@ -157,8 +157,9 @@ impl FileSystem {
             _ if flags.is_empty() => RenameMode::Replace,
             _ => return Err(Errno::EINVAL),
         };
-        let directory = self.recent_lookups.lock().find_directory(caller.thread_id, new_parent, new_name);
-        let directory = directory.filter(|_| mode == RenameMode::Replace);
+        let source = self.recent_lookups.lock().find_source_directory(caller.thread_id, old_parent, old_name);
+        let destination = self.recent_lookups.lock().find_directory(caller.thread_id, new_parent, new_name);
+        let directory = destination.filter(|_| mode == RenameMode::Replace);
         self.client
             .rename_over_expected_directory(
                 &caller.get_user(),
@@ -168,6 +169,13 @@ impl FileSystem {
                 directory,
             )
             .await
-            .map_err(to_errno)
+            .map_err(to_errno)?;
+        if let Some(directory) = source {
+            self.record_local_rename(directory, new_parent, new_name);
+        }
+        if let Some(directory) = destination.filter(|_| mode == RenameMode::Exchange) {
+            self.record_local_rename(directory, old_parent, old_name);
+        }
+        Ok(())
     }
 }

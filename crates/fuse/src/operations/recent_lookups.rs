@@ -21,6 +21,11 @@ impl Lookup {
     fn has_name(&self, parent: FileId, name: &[u8]) -> bool {
         self.parent == parent && *self.name == *name
     }
+
+    fn find_directory(&self, parent: FileId, name: &[u8]) -> Option<FileId> {
+        let (file, kind) = self.result?;
+        (kind == FileKind::Directory && self.has_name(parent, name)).then_some(file)
+    }
 }
 
 struct ThreadLookups {
@@ -74,9 +79,17 @@ impl RecentLookups {
 
     /// Returns the directory to which the thread's latest lookup has resolved `name`.
     pub(super) fn find_directory(&mut self, thread_id: u32, parent: FileId, name: &[u8]) -> Option<FileId> {
-        let latest = &self.find_thread(thread_id)?.latest;
-        let (file, kind) = latest.result?;
-        (kind == FileKind::Directory && latest.has_name(parent, name)).then_some(file)
+        self.find_thread(thread_id)?.latest.find_directory(parent, name)
+    }
+
+    /// The same for the source of the thread's `rename`.
+    pub(super) fn find_source_directory(
+        &mut self,
+        thread_id: u32,
+        parent: FileId,
+        name: &[u8],
+    ) -> Option<FileId> {
+        self.find_thread(thread_id)?.source.as_ref()?.find_directory(parent, name)
     }
 }
 

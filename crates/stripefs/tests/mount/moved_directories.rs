@@ -126,3 +126,16 @@ fn removal_beside_a_remote_exchange_keeps_the_other_directory_usable() {
         assert!(get_path(0, "other").join("entry").is_dir(), "index={index}");
     }
 }
+
+#[test]
+fn parent_follows_a_remote_rename_that_undoes_a_local_one() {
+    let directory = SharedDirectory::create();
+    for name in ["queue", "queue/job", "running"] {
+        fs::create_dir(directory.get_path(1, name)).unwrap();
+    }
+    let job = fs::File::open(directory.get_path(0, "queue/job")).unwrap();
+    fs::rename(directory.get_path(0, "queue/job"), directory.get_path(0, "running/job")).unwrap();
+    fs::rename(directory.get_path(1, "running/job"), directory.get_path(1, "queue/job")).unwrap();
+    rustix::fs::mkdirat(&job, "../result", 0o755.into()).unwrap();
+    assert!(directory.get_path(1, "queue/result").exists());
+}
