@@ -1,4 +1,4 @@
-# `sendfile` returned zeros past the end just after an outage
+# `sendfile` returns zeros past the end just after an outage (open)
 
 **Found by.** An independent tester (a model).
 
@@ -8,10 +8,7 @@
 **Probable cause (from the source).** The kernel keeps the old size through the outage. `record_stored_write` delays an append's reply for the update only if the file ends later than the kernel expects,
 and a short page read waits only for a size that is inflated, unknown or deferred.
 
-**Fix.** A short page read waits for the first update after a lost lease. That alone left 15 of 16 files wrong, because the append's reply raises the
-size again. So it also waits after an append that ended before the kernel's offset, and [after any extension beside a recall](bug-sendfile_after_racing_truncate_returns_zeros.md).
-The reproducer then passed three times.
+**Failed attempts.** With short reads waiting for the first update after a lost lease, 15 of 16 files were still wrong. Waiting after the append as well made the reproducer pass,
+but [had to be reverted](bug-sendfile_after_racing_truncate_returns_zeros.md).
 
-**Test.** `state::tests::short_page_reads_wait_for_the_update_after_a_lost_lease`.
-
-**Cost.** Such a read waits for one update, and fetches its pages twice.
+**Test.** The expected-failure test `sendfile_after_outage_returns_zeros`.

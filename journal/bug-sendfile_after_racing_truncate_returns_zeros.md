@@ -1,4 +1,4 @@
-# `sendfile` returned zeros past the end after an extension has raced with a truncate
+# `sendfile` returns zeros past the end after an extension has raced with a truncate (open)
 
 **Found by.** An independent tester (a model).
 
@@ -10,9 +10,8 @@ Directly after a partition it showed in 33 of 500 files, and in 9 of 500 on a bu
 **Cause.** By the source, the kernel raises its size to the reply's end after the truncate's recall was acknowledged. `record_extension` does
 not mark the size as too large, so a short page read is answered before the next update.
 
-**Fix.** An extension during which an update was requested marks the size as possibly too large, so short page reads wait for the next update.
-The reproducer then had no difference in 4,057 rounds of three runs.
+**Failed attempt.** 94ea3009 made short page reads wait for the next update after such an extension, and the reproducer had no difference in 4,057 rounds.
+It [caused a deadlock](bug-appends_hang_beside_page_reads_and_truncates.md), [missed cached pages](bug-cached_page_after_racing_truncate_returns_zeros.md), and is reverted.
+A second attempt must let `Growth::run_raise` continue beside those reads.
 
-**Test.** `state::tests::short_page_reads_wait_after_an_extension_beside_a_recall`.
-
-**Cost.** Such a read waits for one update, and fetches its pages twice.
+**Test.** The expected-failure test `sendfile_after_racing_truncate_returns_zeros`.

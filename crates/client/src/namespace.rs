@@ -51,13 +51,17 @@ impl Client {
     }
 
     /// Returns whether both entries, each a parent and a name, have had one file at the same time during the call.
-    /// A concurrent change of that file's names or attributes can make the result false.
+    /// A concurrent change of that file's names can make the result false.
     #[doc(hidden)]
     pub async fn are_hard_links(&self, user: &User, entries: [(FileId, &[u8]); 2]) -> Result<bool> {
-        let first = self.look_up_inexact(user, entries[0].0, entries[0].1).await?;
-        let second = self.look_up_inexact(user, entries[1].0, entries[1].1).await?;
-        // Unlike a write, a rename updates the stored change time.
-        Ok((first.file, first.change_time) == (second.file, second.change_time))
+        loop {
+            let first = self.look_up_inexact(user, entries[0].0, entries[0].1).await?;
+            let second = self.look_up_inexact(user, entries[1].0, entries[1].1).await?;
+            // Unlike a write, a rename updates the stored change time. So does `chmod`, so different times prove nothing.
+            if first.file != second.file || first.change_time == second.change_time {
+                return Ok(first.file == second.file);
+            }
+        }
     }
 
     /// Returns exact attributes. It asks the file's objects if it has writers.

@@ -39,12 +39,7 @@ impl KernelInode {
             delay = POLL_BACKOFF.increase_delay(delay);
             // The update may be unable to end, although the kernel's size is no longer too large.
             let cached_size = self.query_cached_size().await;
-            // An update can end without the metadata service, unlike this query.
-            let file_size = tokio::select! {
-                biased;
-                result = self.wait_until(is_current) => return result,
-                result = self.context.client.get_attributes(self.file) => result.map_err(to_errno)?.size,
-            };
+            let file_size = self.context.client.get_attributes(self.file).await.map_err(to_errno)?.size;
             let refusal_time = {
                 let state = self.state.lock();
                 if cached_size.is_some_and(|size| state.stays_within_file(size, file_size)) {

@@ -139,3 +139,19 @@ fn parent_follows_a_remote_rename_that_undoes_a_local_one() {
     rustix::fs::mkdirat(&job, "../result", 0o755.into()).unwrap();
     assert!(directory.get_path(1, "queue/result").exists());
 }
+
+#[test]
+fn rename_between_hard_links_succeeds_beside_remote_mode_changes() {
+    let directory = SharedDirectory::create();
+    let [first, second] = ["first", "second"].map(|name| directory.get_path(0, name));
+    fs::write(&first, "").unwrap();
+    fs::hard_link(&first, &second).unwrap();
+    let remote_file = fs::File::open(directory.get_path(1, "first")).unwrap();
+    std::thread::scope(|scope| {
+        let renamer = scope.spawn(|| (0..300).for_each(|_| fs::rename(&first, &second).unwrap()));
+        while !renamer.is_finished() {
+            rustix::fs::fchmod(&remote_file, 0o600.into()).unwrap();
+        }
+    });
+    assert!(first.exists() && second.exists());
+}

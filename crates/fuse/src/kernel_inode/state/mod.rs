@@ -160,8 +160,6 @@ pub(super) struct CacheState {
     deferred_version: Version,
     /// Counts the events after which the kernel's size may exceed the file's.
     excess_count: u64,
-    /// See [`Self::record_possible_excess`].
-    excess_version: Version,
     /// When an allocation first delayed the refresh that is due.
     allocation_conflict_time: Option<Instant>,
     /// The latest size change, from its reply until it is known to have returned.
@@ -211,7 +209,6 @@ impl CacheState {
             applied_version: Version::default(),
             deferred_version: Version::default(),
             excess_count: 0,
-            excess_version: Version::default(),
             pending_creation_count: 0,
             inflation_deadline: None,
             allocation_conflict_time: None,
@@ -336,7 +333,7 @@ impl CacheState {
     pub(super) fn record_recall(&mut self, is_lost: bool) -> Version {
         self.users.has_concurrent_writers |=
             !is_lost && self.writes.iter().any(|(_, write)| write.is_positional);
-        let version = if is_lost { self.record_possible_excess() } else { self.request_update() };
+        let version = self.request_update();
         if is_lost {
             (self.unleased_version, self.lost_version) = (Some(version), version);
         }
@@ -582,7 +579,7 @@ impl CacheState {
         }
         // Another mount's truncate may have followed the change.
         if start_version != self.requested_version {
-            self.record_possible_excess();
+            self.request_update();
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use super::{CacheState, LOCK_TIMEOUT, ReplyKind, Version};
+use super::{CacheState, LOCK_TIMEOUT, ReplyKind};
 
 /// A size change that has its reply. Its caller drops the changed pages, and waits for those that are locked.
 #[derive(Clone, Copy)]
@@ -37,14 +37,7 @@ impl CacheState {
     }
 
     pub(crate) fn may_be_too_large(&self) -> bool {
-        self.may_be_inflated() || self.has_deferred_size() || !self.is_applied(self.excess_version)
-    }
-
-    /// Requests an update, until which the kernel may have a size that another mount's truncate has cut.
-    pub(super) fn record_possible_excess(&mut self) -> Version {
-        self.excess_count += 1;
-        self.excess_version = self.request_update();
-        self.excess_version
+        self.may_be_inflated() || self.has_deferred_size()
     }
 
     /// A result of [`Self::stays_within_file`] is valid until this count changes.

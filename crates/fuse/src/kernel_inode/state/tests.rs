@@ -399,30 +399,3 @@ fn page_read_waits_for_the_raise_after_a_lost_lease() {
     driver.state.record_cached_size(8);
     assert!(!driver.state.may_lack_extension(12));
 }
-
-#[test]
-fn short_page_reads_wait_for_the_update_after_a_lost_lease() {
-    let mut state = CacheState::new(Some(Bounds::new(6000)), None);
-    state.add_handle(HandleUse::Append, Writer::Thread(1));
-    assert!(!state.may_be_too_large());
-    let version = state.record_recall(true);
-    assert!(!state.begin_unleased_period(false, Instant::now()));
-    assert!(state.may_be_too_large());
-    state.complete_version(version);
-    assert!(!state.may_be_too_large());
-}
-
-#[test]
-fn short_page_reads_wait_after_an_extension_beside_a_recall() {
-    let mut state = CacheState::new(Some(Bounds::new(5000)), None);
-    state.add_handle(HandleUse::Write, Writer::Thread(1));
-    let start_version = state.get_version();
-    state.record_allocation(6000, start_version, Instant::now());
-    let version = state.record_recall(false);
-    state.complete_version(version);
-    assert!(!state.may_be_too_large());
-    state.record_allocation(7000, start_version, Instant::now());
-    assert!(state.may_be_too_large());
-    state.complete_version(state.get_version());
-    assert!(!state.may_be_too_large());
-}

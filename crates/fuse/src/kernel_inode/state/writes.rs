@@ -156,10 +156,8 @@ impl CacheState {
         // A request that is not the last of its call has used all its pages, each for at least a byte.
         let may_continue = write.range.end - write.range.start >= REQUEST_PAGE_COUNT;
         self.set_append_continuation(may_continue.then_some(write.range.end));
-        if end < write.range.end {
-            self.record_possible_excess();
-        }
-        (end > write.range.end).then(|| self.request_update()).or(self.find_raise())
+        let version = (end != write.range.end).then(|| self.request_update());
+        version.filter(|_| end > write.range.end).or(self.find_raise())
     }
 
     /// Precedes the reply to a write.
