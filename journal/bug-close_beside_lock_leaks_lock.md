@@ -9,5 +9,6 @@
 **Fix.** An unlock leaves those ranges in the client's table whose grant was recorded while it ran.
 
 **Test.** `release_keeps_the_holder_of_a_concurrent_grant` and `unlock_removes_its_range_beside_the_grant_of_another_range`.
+The first failed in a build whose unlock also removed the ranges of concurrent grants.
 
 **Cost.** After such a race, the client fences writes as if it held the lock, until the next unlock or `close`.

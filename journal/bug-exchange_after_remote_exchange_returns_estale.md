@@ -1,4 +1,4 @@
-# An exchange of two open directories fails after another mount's exchange (open)
+# An exchange of two open directories fails after another mount's exchange (fixed in part)
 
 **Found by.** An independent tester (a model).
 
@@ -6,6 +6,13 @@
 
 **Cause (from the source).** The kernel must move both entries. Each attempt fails at its first such lookup, the mount moves that entry, and the kernel repeats the call only once.
 
-**Fix.** Not attempted, for lack of time.
+**Fix.** After it has moved an entry for a failed lookup, the mount looks up that directory's old name, and also moves the directory that it finds there.
+It also counts each directory's lookups. Before, any `FORGET` removed its record of the entry, although the kernel sends one for each reply that contradicts its cache.
 
-**Test.** The expected-failure test `exchange_after_remote_exchange_returns_estale`.
+**What remains.** The call still fails if the two directories were moved separately, or if the worker has started since the kernel cached them (`rename_of_two_moved_directories_returns_estale`).
+A lookup cannot move an entry while its caller holds the rename mutex (`__d_unalias` in `fs/dcache.c`), so the first attempt ends at the source.
+The mount first sees the target's name in the second and last attempt. The failed call changes nothing.
+
+**Test.** `moved_directories::open_directories_are_exchanged_after_a_remote_exchange`, which failed without the fix.
+
+**Cost.** One more lookup after a directory's move. By the source, a call that holds a parent's lock at that time, such as an `rmdir` of one of the two, can wait 1 s once.

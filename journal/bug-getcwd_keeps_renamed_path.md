@@ -15,7 +15,13 @@
 **Fix.** The mount also records the name of each directory's entry. If the change time is new, it looks that name up, and moves the entry unless the name still leads to the directory.
 
 **What remains.** `getcwd` sends no request, so it follows only after a call that checks the renamed directory's permissions. A call in a subdirectory checks no ancestor
-(`getcwd_keeps_renamed_ancestor`). The mount could query all ancestors in each attribute request. That multiplies the requests of a path by its depth, leaves the first `getcwd` wrong, and was not built.
+(`getcwd_keeps_renamed_ancestor`).
+
+**Failed attempt.** Each attribute request also checked all recorded ancestors. `getcwd` was then right after a `mkdir` in the working directory, but still wrong directly after the rename.
+With leases, a `stat` at depth 12 was no slower. By the source, each ancestor without a lease adds a metadata request to every later component, so this partial fix was not kept.
+
+No complete fix exists within FUSE. `getcwd` calls `d_unlinked` and `prepend_path`, which copies each cached entry's `d_name` and calls no file system (`fs/d_path.c` at Linux commit 008673ff74a5).
+A rename would thus have to wait until every mount that caches the directory has moved its entry, including a paused or cut-off one.
 
 **Cost.** The name of each directory that the kernel caches, and one listing of the parent after a rename.
 

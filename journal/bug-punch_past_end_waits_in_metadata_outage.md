@@ -10,4 +10,4 @@
 
 **Test.** `permissions::punch_past_the_end_needs_no_metadata_replica`.
 
-**Cost.** The earlier bug is open again.
+**Cost.** None. The earlier bug has another fix.

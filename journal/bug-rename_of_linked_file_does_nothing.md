@@ -10,6 +10,7 @@
 
 **What remains.** By the source, a rename keeps a change time that is ahead of its own by about a second or less, as after a small clock step, and is then not noticed.
 
-**Test.** Only the tester's script. A mount test without pauses passed without the fix too, and was not kept.
+**Test.** `concurrent_names::names_between_which_a_linked_file_alternates_are_no_hard_links` puts one rename after each lookup of the client's check.
+It failed in a build that ignored the change times. A mount test without pauses passed without the fix too, and was not kept.
 
 **Cost.** One more lookup for a `rename` between two links of one file.

@@ -231,6 +231,12 @@ impl File {
         self.get_handle().is_ok_and(|handle| handle.file.may_have_privileges())
     }
 
+    /// Returns false if every write would first fetch a layout.
+    #[doc(hidden)]
+    pub fn has_writable_layout(&self) -> bool {
+        self.get_handle().is_ok_and(|handle| handle.file.has_writable_layout())
+    }
+
     /// Returns whether the last layout showed so many writers that a page lease would slow them down.
     #[doc(hidden)]
     pub fn has_many_writers(&self) -> bool {

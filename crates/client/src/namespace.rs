@@ -41,12 +41,8 @@ impl Client {
     }
 
     /// Like [`Self::look_up_name`], without asking any storage server for the size and times.
-    pub(crate) async fn look_up_inexact(
-        &self,
-        user: &User,
-        parent: FileId,
-        name: &[u8],
-    ) -> Result<Attributes> {
+    #[doc(hidden)]
+    pub async fn look_up_inexact(&self, user: &User, parent: FileId, name: &[u8]) -> Result<Attributes> {
         self.context.look_up_name(user, parent, name).await
     }
 
@@ -62,6 +58,12 @@ impl Client {
                 return Ok(first.file == second.file);
             }
         }
+    }
+
+    /// See [`ListAncestors`].
+    #[doc(hidden)]
+    pub async fn list_ancestors(&self, user: &User, directory: FileId) -> Result<Vec<(FileId, Name)>> {
+        self.context.call_metadata(ListAncestors { user: user.clone(), directory }).await
     }
 
     /// Returns exact attributes. It asks the file's objects if it has writers.

@@ -132,7 +132,7 @@ impl Dispatcher {
     ) {
         let name = copy_name(name);
         run!(self, request, reply, |file_system, caller| {
-            file_system.change_extended_attribute(&caller.get_user(), to_file_id(node), &name, change).await
+            file_system.change_extended_attribute(caller, to_file_id(node), &name, change).await
         });
     }
 }
@@ -143,8 +143,8 @@ impl Filesystem for Dispatcher {
         configure_kernel(config)
     }
 
-    fn forget(&self, request: &Request, node: INodeNo, _: u64) {
-        self.file_system.forget_directory(to_file_id(node));
+    fn forget(&self, request: &Request, node: INodeNo, lookup_count: u64) {
+        self.file_system.forget_directory(to_file_id(node), lookup_count);
         self.file_system.kernel_permissions.forget_inode(to_file_id(node));
         self.buffers.handle_forget(request);
     }
@@ -431,7 +431,7 @@ impl Filesystem for Dispatcher {
     ) {
         run!(self, request, reply, RequestClass::Write, |file_system, caller| {
             file_system.allocate(caller, handle, offset..offset.saturating_add(length), mode).await?;
-            file_system.clear_new_privileges(caller, handle, false).await
+            file_system.clear_privileges_after_allocation(caller, handle).await
         });
     }
 

@@ -197,6 +197,10 @@ impl OpenFile {
         self.view.read().has_privileges
     }
 
+    pub(crate) fn has_writable_layout(&self) -> bool {
+        self.view.read().is_writable_inline(0..0)
+    }
+
     pub(crate) fn has_many_writers(&self) -> bool {
         self.view.read().has_many_writers
     }

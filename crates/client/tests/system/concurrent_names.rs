@@ -149,3 +149,27 @@ async fn concurrent_truncates_and_size_queries_are_linearizable() {
         assert!(find_conflicting_sizes(&calls).is_some(), "the check must notice a stale size");
     }
 }
+
+/// A mount's `rename` does nothing if its two names are hard links.
+#[tokio::test(start_paused = true)]
+async fn names_between_which_a_linked_file_alternates_are_no_hard_links() {
+    let cluster = Cluster::start().await;
+    let ((client, link), (renamer, _)) =
+        (cluster.start_client(WaitPolicy::Forever), cluster.start_client(WaitPolicy::Forever));
+    let new_file = NewFile::Regular { striping: None };
+    let file = renamer.create_path(ROOT, "/free", 0o644, new_file).await.unwrap().file;
+    client.create_link(ROOT, file, FileId::ROOT, b"link").await.unwrap();
+    let check_link = |name| client.are_hard_links(ROOT, [(FileId::ROOT, b"free"), (FileId::ROOT, name)]);
+    assert_eq!(check_link(b"link").await, Ok(true));
+
+    // One rename follows each lookup, so the first three lookups find the file.
+    let (start, delay) = (Instant::now(), Duration::from_millis(200));
+    link.set_interceptor(move |_| Fault::Delay(delay));
+    let renames = async {
+        for (index, old, new) in [(1, "/free", "/held"), (2, "/held", "/free"), (3, "/free", "/held")] {
+            tokio::time::sleep_until(start + index * delay + delay / 2).await;
+            renamer.rename_path(ROOT, old, new, RenameMode::Replace).await.unwrap();
+        }
+    };
+    assert_eq!(tokio::join!(check_link(b"held"), renames).0, Err(Error::File(FileError::NotFound)));
+}

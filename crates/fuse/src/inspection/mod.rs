@@ -194,10 +194,10 @@ impl Thread {
 
     /// Returns whether the thread is in a call that changes a file's content. `io_uring` has no `chown`.
     pub(crate) async fn is_in_content_change(self) -> Option<bool> {
-        use SystemCall::{Allocate, Ring, Splice, Submit, Write};
+        use SystemCall::{Allocate, Ring, Splice, Submit, Truncate, Write};
         Some(matches!(
             SystemCall::read(self, SLEEP_TIMEOUT).await?,
-            Allocate | Ring | Splice | Submit(_) | Write { .. }
+            Allocate | Ring | Splice | Submit(_) | Truncate | Write { .. }
         ))
     }
 

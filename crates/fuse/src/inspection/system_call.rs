@@ -146,6 +146,10 @@ impl SystemCall {
         for (argument, field) in arguments.iter_mut().zip(fields) {
             *argument = u64::from_str_radix(field.strip_prefix("0x")?, 16).ok()?;
         }
+        // On x86-64, `fchown` has the number of the 32-bit `ftruncate`, which refuses the length -1.
+        if number == libc::SYS_fchown && arguments[1] as i32 == -1 {
+            return Some(Self::Other);
+        }
         let has_all_abis = ABIS.len() > 1 && number < FIRST_X32_NUMBER;
         ABIS.iter().find_map(|abi| abi.decode_call(number, arguments)).or(has_all_abis.then_some(Self::Other))
     }

@@ -17,7 +17,7 @@ use crate::convert::{to_errno, to_file_type};
 use crate::request::Caller;
 
 /// The kernel asks for as few as 100 entries at a time, so one page serves several requests.
-pub(super) const PAGE_ENTRY_COUNT: u32 = 1024;
+const PAGE_ENTRY_COUNT: u32 = 1024;
 /// The cookie of `..`. That of `.` is 1, and those of stored entries are higher.
 const PARENT_COOKIE: u64 = 2;
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use fuser::Errno;
 use parking_lot::Mutex;
-use stripefs_client::{AttributeChanges, Bytes, Error, ExtendedAttributeChange, FileError, FileId, User};
+use stripefs_client::{Bytes, Error, ExtendedAttributeChange, FileError, FileId, User};
 use stripefs_protocol::metadata::{ACCESS_ACL_ATTRIBUTE, DEFAULT_ACL_ATTRIBUTE, FindFiles};
 
 use super::privileges::CAPABILITIES_ATTRIBUTE;
@@ -97,20 +97,19 @@ impl FileSystem {
 
     pub(crate) async fn change_extended_attribute(
         &self,
-        user: &User,
+        caller: &Caller,
         file: FileId,
         name: &[u8],
         change: ExtendedAttributeChange,
     ) -> Result<()> {
+        let user = &caller.get_user();
         let result = match (VirtualAttribute::parse(name), change) {
             (Some(VirtualAttribute::Striping { page_index: 0 }), ExtendedAttributeChange::Set(value)) => {
                 let result = self.client.set_striping(user, file, control::decode_striping(&value)?).await;
                 result.inspect_err(|error| self.striping_refusals.record_reason(user, file, error))
             }
-            // The kernel sends this for a user without `CAP_SETFCAP` only as part of a permitted change.
             (_, ExtendedAttributeChange::Remove) if name == CAPABILITIES_ATTRIBUTE && user.uid != 0 => {
-                let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
-                self.client.set_attributes(user, file, changes, true).await.map(drop)
+                return self.remove_capabilities(caller, file).await;
             }
             // A read would start the restore too.
             (Some(VirtualAttribute::Archive { page_index: 0 }), ExtendedAttributeChange::Set(value)) => {

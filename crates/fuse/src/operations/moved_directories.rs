@@ -9,16 +9,17 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
-use stripefs_client::{Attributes, FileId, FileKind, User};
+use stripefs_client::{Attributes, FileId, FileKind};
 use stripefs_layout::Timestamp;
 
 use super::FileSystem;
-use super::directory::PAGE_ENTRY_COUNT;
+use crate::kernel_inode::is_own_thread;
 use crate::request::Caller;
 
 /// Bounds the delay of a request whose caller holds a lock that the move needs.
@@ -28,15 +29,14 @@ const MAX_PENDING_MOVE_COUNT: usize = 256;
 /// `FILEID_INO64_GEN`.
 const HANDLE_TYPE: u32 = 0x81;
 
-/// The new path of a directory.
-#[derive(Clone)]
-struct DirectoryMove {
-    directory: FileId,
+struct PathComponent {
     parent: FileId,
-    /// The start of `path`. The kernel has its inode.
-    ancestor: FileId,
-    path: PathBuf,
+    name: Box<[u8]>,
+    directory: FileId,
 }
+
+/// The new path of a directory. The kernel has the inode of the first component's parent.
+type DirectoryMove = Arc<[PathComponent]>;
 
 #[derive(Clone)]
 struct KernelEntry {
@@ -50,10 +50,14 @@ struct KernelEntry {
 #[derive(Default)]
 pub(super) struct DirectoryEntries {
     entries: FxHashMap<FileId, KernelEntry>,
+    /// The replies that the kernel has not forgotten, by directory. It omits those of an earlier worker.
+    lookup_counts: FxHashMap<FileId, u64>,
     /// The kernel has entries from an earlier worker, which `entries` lacks.
     has_unknown_entries: bool,
-    /// The lookups whose move may have failed, by thread ID.
-    pending_moves: VecDeque<(u32, DirectoryMove)>,
+    /// The lookups whose move may have failed, by thread ID, each with the directory's previous entry.
+    pending_moves: VecDeque<(u32, DirectoryMove, Option<KernelEntry>)>,
+    /// The paths that the mount is resolving.
+    running_moves: Vec<Weak<[PathComponent]>>,
 }
 
 /// Returns false for the mount's own lookups, and if it may not open a directory by its ID.
@@ -76,21 +80,10 @@ pub(super) fn open_by_id(mount: BorrowedFd, file: FileId) -> io::Result<OwnedFd>
     (result >= 0).then(|| unsafe { OwnedFd::from_raw_fd(result as i32) }).ok_or_else(io::Error::last_os_error)
 }
 
-/// Resolves the new path as `user`. It changes the thread's working directory and credentials.
-fn resolve_new_path(
-    mount: BorrowedFd,
-    DirectoryMove { ancestor, path, .. }: &DirectoryMove,
-    user: &User,
-) -> io::Result<()> {
-    let ancestor = open_by_id(mount, *ancestor)?;
-    let groups =
-        Vec::from_iter(user.supplementary_groups.iter().copied().map(rustix::fs::Gid::from_raw_unchecked));
-    rustix::thread::set_thread_groups(&groups)?;
-    // SAFETY: the calls have no preconditions.
-    unsafe {
-        libc::setfsgid(user.gid);
-        libc::setfsuid(user.uid);
-    }
+/// The call changes the thread's working directory.
+fn resolve_new_path(mount: BorrowedFd, components: &[PathComponent]) -> io::Result<()> {
+    let ancestor = open_by_id(mount, components.first().ok_or(io::ErrorKind::InvalidInput)?.parent)?;
+    let path = PathBuf::from_iter(components.iter().map(|component| OsStr::from_bytes(&component.name)));
     let flags = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
     Ok(rustix::fs::openat2(ancestor, path, OFlags::PATH, Mode::empty(), flags).map(drop)?)
 }
@@ -100,8 +93,15 @@ impl FileSystem {
         self.directory_entries.lock().has_unknown_entries = true;
     }
 
-    pub(crate) fn forget_directory(&self, directory: FileId) {
-        self.directory_entries.lock().entries.remove(&directory);
+    /// The kernel also forgets a single reply that contradicts a cached entry, and then keeps the inode.
+    pub(crate) fn forget_directory(&self, directory: FileId, lookup_count: u64) {
+        let mut state = self.directory_entries.lock();
+        match state.lookup_counts.remove(&directory) {
+            Some(count) if count > lookup_count => {
+                _ = state.lookup_counts.insert(directory, count - lookup_count)
+            }
+            _ => _ = state.entries.remove(&directory),
+        }
     }
 
     /// Precedes a reply that resolves `name`.
@@ -110,16 +110,31 @@ impl FileSystem {
             return;
         }
         let (directory, mut state) = (attributes.file, self.directory_entries.lock());
+        *state.lookup_counts.entry(directory).or_default() += 1;
         if state.entries.get(&directory).map_or(!state.has_unknown_entries, |entry| entry.parent == parent) {
             let entry = KernelEntry { parent, name: name.into(), change_time: attributes.change_time };
             state.entries.insert(directory, entry);
         } else if can_move_entries(caller) {
-            let path = OsStr::from_bytes(name).into();
+            let component = PathComponent { parent, name: name.into(), directory };
+            let old_entry = state.entries.get(&directory).cloned();
             state.pending_moves.truncate(MAX_PENDING_MOVE_COUNT - 1);
-            state
-                .pending_moves
-                .push_front((caller.thread_id, DirectoryMove { directory, parent, ancestor: parent, path }));
+            state.pending_moves.push_front((caller.thread_id, [component].into(), old_entry));
         }
+    }
+
+    /// Answers the mount's own lookup of a new path, which the metadata service may refuse to a squashed root.
+    pub(super) fn find_moved_directory(
+        &self,
+        caller: &Caller,
+        parent: FileId,
+        name: &[u8],
+    ) -> Option<FileId> {
+        let paths =
+            Vec::from_iter(self.directory_entries.lock().running_moves.iter().filter_map(Weak::upgrade));
+        let mut components = paths.iter().flat_map(|path| path.iter());
+        let component =
+            components.rfind(|component| component.parent == parent && *component.name == *name)?;
+        is_own_thread(caller.thread_id).then_some(component.directory)
     }
 
     /// Precedes the reply to a rename, after which the kernel moves its entry without a lookup.
@@ -133,11 +148,32 @@ impl FileSystem {
     pub(super) async fn complete_pending_move(&self, caller: &Caller) {
         let pending_move = {
             let moves = &mut self.directory_entries.lock().pending_moves;
-            moves.iter().position(|(id, _)| *id == caller.thread_id).and_then(|index| moves.remove(index))
+            moves.iter().position(|(id, ..)| *id == caller.thread_id).and_then(|index| moves.remove(index))
         };
-        if let Some((_, pending_move)) = pending_move {
-            Box::pin(self.move_entry(caller, async { Ok(Some(pending_move)) })).await;
+        let Some((_, path, old_entry)) = pending_move else { return };
+        if Box::pin(self.move_entry(caller, async { Ok(Some(path)) })).await
+            && let Some(old_entry) = old_entry.filter(|entry| !entry.name.is_empty())
+        {
+            Box::pin(
+                self.move_entry(caller, async { Ok(self.find_exchanged_directory(caller, old_entry).await) }),
+            )
+            .await;
         }
+    }
+
+    /// Returns the move of the directory that now has another one's `old_entry`. A repeated `rename` between the two
+    /// would fail at that name.
+    async fn find_exchanged_directory(
+        &self,
+        caller: &Caller,
+        old_entry: KernelEntry,
+    ) -> Option<DirectoryMove> {
+        let KernelEntry { parent, name, .. } = old_entry;
+        let Attributes { file: directory, kind, .. } =
+            self.client.look_up_inexact(&caller.get_user(), parent, &name).await.ok()?;
+        let kernel_parent = self.directory_entries.lock().entries.get(&directory).map(|entry| entry.parent);
+        (kind == FileKind::Directory && kernel_parent != Some(parent))
+            .then(|| [PathComponent { parent, name, directory }].into())
     }
 
     /// Precedes the reply to an attribute request, after which the kernel may resolve `..`.
@@ -162,7 +198,7 @@ impl FileSystem {
             let entries = &mut self.directory_entries.lock().entries;
             entries.entry(attributes.file).and_modify(|entry| {
                 entry.change_time = attributes.change_time;
-                // Otherwise each change of the directory would repeat a listing of its parent that has timed out.
+                // Otherwise each change of the directory would repeat a move that has timed out.
                 if !has_succeeded {
                     entry.name = Box::default();
                 }
@@ -188,33 +224,15 @@ impl FileSystem {
         if parent == old_entry.parent && old_entry.name.is_empty() {
             return Ok(None);
         }
-        let (mut child, mut ancestor, mut path) = (directory, parent, PathBuf::new());
-        loop {
-            let Some(name) = self.find_name(user, ancestor, child).await? else { return Ok(None) };
-            path = name.join(path);
-            if ancestor == FileId::ROOT || self.directory_entries.lock().entries.contains_key(&ancestor) {
-                return Ok(Some(DirectoryMove { directory, parent, ancestor, path }));
+        let (mut child, mut path) = (directory, VecDeque::new());
+        for (parent, name) in self.client.list_ancestors(user, directory).await? {
+            path.push_front(PathComponent { parent, name: (*name.0).into(), directory: child });
+            if parent == FileId::ROOT || self.directory_entries.lock().entries.contains_key(&parent) {
+                return Ok(Some(path.into_iter().collect()));
             }
-            (child, ancestor) = (ancestor, self.client.look_up_name(user, ancestor, b"..").await?.file);
+            child = parent;
         }
-    }
-
-    async fn find_name(
-        &self,
-        user: &User,
-        parent: FileId,
-        child: FileId,
-    ) -> stripefs_client::Result<Option<PathBuf>> {
-        let mut cookie = 0;
-        loop {
-            let page = self.client.read_directory(user, parent, cookie, PAGE_ENTRY_COUNT, false).await?;
-            match (page.entries.iter().find(|entry| entry.file == child), page.entries.last()) {
-                (None, Some(last_entry)) if !page.is_last => cookie = last_entry.cookie,
-                (entry, _) => {
-                    return Ok(entry.map(|entry| Path::new(OsStr::from_bytes(&entry.name.0)).into()));
-                }
-            }
-        }
+        Ok(None)
     }
 
     /// Returns false after a failure. The kernel then keeps its entry, until another lookup of the new name.
@@ -227,18 +245,25 @@ impl FileSystem {
         let run_move = async {
             let Some(new_path) = find_move.await.map_err(io::Error::other)? else { return Ok(()) };
             let _reference = secret_directory.add_reference(caller.get_thread());
+            {
+                let moves = &mut self.directory_entries.lock().running_moves;
+                moves.retain(|path| path.strong_count() > 0);
+                moves.push(Arc::downgrade(&new_path));
+            }
             loop {
-                let (path, user) = (new_path.clone(), caller.get_user());
-                match secret_directory.run_call(move |mount| resolve_new_path(mount, &path, &user)).await {
+                let path = new_path.clone();
+                match secret_directory.run_call(move |mount| resolve_new_path(mount, &path)).await {
                     Err(error) if error.raw_os_error() == Some(libc::ESTALE) => {
                         tokio::time::sleep(RETRY_INTERVAL).await
                     }
                     result => break result?,
                 }
             }
-            let name = new_path.path.file_name().unwrap_or_default().as_bytes().into();
-            let entry = KernelEntry { parent: new_path.parent, name, change_time: Timestamp::default() };
-            self.directory_entries.lock().entries.insert(new_path.directory, entry);
+            if let Some(PathComponent { parent, name, directory }) = new_path.last() {
+                let entry =
+                    KernelEntry { parent: *parent, name: name.clone(), change_time: Timestamp::default() };
+                self.directory_entries.lock().entries.insert(*directory, entry);
+            }
             io::Result::Ok(())
         };
         let result =

@@ -1,7 +1,9 @@
 //! Changes of names and attributes that need more than one library call's arguments.
 
 use fuser::{Errno, FileAttr, FileHandle, RenameFlags};
-use stripefs_client::{AttributeChanges, Attributes, FileId, FileKind, RenameMode, TimeChange};
+use stripefs_client::{
+    AttributeChanges, Attributes, Error, FileError, FileId, FileKind, RenameMode, TimeChange,
+};
 use stripefs_layout::MAX_FILE_SIZE;
 
 use super::recent_lookups::Lookup;
@@ -24,10 +26,15 @@ impl FileSystem {
             return Ok(to_fuse_attributes(&connection.resolve_own_name(name).ok_or(Errno::ENOENT)?));
         }
         // The kernel has just checked the search permission, with the caller's groups.
-        let result = match self.client.find_cached_name((caller.uid, caller.gid), parent, name) {
+        let mut result = match self.client.find_cached_name((caller.uid, caller.gid), parent, name) {
             Some(result) => result,
             None => self.client.look_up_name(&caller.get_user(), parent, name).await,
         };
+        if let Err(Error::File(FileError::AccessDenied)) = result
+            && let Some(directory) = self.find_moved_directory(caller, parent, name)
+        {
+            result = Box::pin(self.client.get_attributes(directory)).await;
+        }
         let file = result.as_ref().ok().map(|attributes| (attributes.file, attributes.kind));
         let lookup = Lookup { parent, name: name.into(), result: file };
         let source = self.recent_lookups.lock().record_lookup(caller.thread_id, lookup);

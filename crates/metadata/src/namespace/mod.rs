@@ -32,7 +32,7 @@ pub(crate) use permissions::WRITE;
 pub(crate) use privileges::{get_privileges, has_privileges};
 pub(crate) use queries::{
     check_access, check_open, describe_file, get_directory_striping, get_path, get_path_suffix,
-    get_regular_file, look_up_name, read_directory, read_link,
+    get_regular_file, list_ancestors, look_up_name, read_directory, read_link,
 };
 pub(crate) use rename::rename_file;
 pub(crate) use unlink::{delete_orphan, unlink_file};

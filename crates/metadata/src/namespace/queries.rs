@@ -6,8 +6,8 @@ use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::archive::FileDescription;
 use stripefs_protocol::metadata::{
-    Attributes, CheckAccess, DirectoryEntry, DirectoryPage, FileError, Lookup, Open, ReadDirectory,
-    StripingReport,
+    Attributes, CheckAccess, DirectoryEntry, DirectoryPage, FileError, ListAncestors, Lookup, Name, Open,
+    ReadDirectory, StripingReport,
 };
 
 use super::directory::{StoredEntry, find_entry, get_entry_at, get_searchable_directory, list_entries};
@@ -18,6 +18,8 @@ use crate::failure::{Result, require_condition};
 use crate::state::tables::{CAPABILITY_KEY, INODES};
 
 const MAX_PAGE_ENTRY_COUNT: u32 = 4096;
+/// No path within `PATH_MAX` has more components.
+const MAX_ANCESTOR_COUNT: usize = 2048;
 
 pub(super) fn find_file(view: &dyn View, request: &Lookup) -> Result<Option<FileId>> {
     let parent = get_searchable_directory(view, &request.user, request.parent)?;
@@ -89,6 +91,16 @@ pub(crate) fn get_directory_striping(view: &dyn View, file: FileId) -> Result<Op
         })),
         _ => Err(FileError::InvalidArgument.into()),
     }
+}
+
+pub(crate) fn list_ancestors(view: &dyn View, request: &ListAncestors) -> Result<Vec<(FileId, Name)>> {
+    let mut link = get_searchable_directory(view, &request.user, request.directory)?.first_link;
+    let mut ancestors = Vec::new();
+    while let Some(position @ (parent, _)) = link.filter(|_| ancestors.len() < MAX_ANCESTOR_COUNT) {
+        ancestors.push((parent, get_entry_at(view, position)?.name));
+        link = get_inode(view, parent)?.first_link;
+    }
+    Ok(ancestors)
 }
 
 /// Returns one absolute path of `file`, or `None` if it is unlinked.

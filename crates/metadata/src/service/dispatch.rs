@@ -145,6 +145,7 @@ impl Leader {
                 encode_response::<GetAttributes>(self.fall_back_to_replaced_file(file, result, answer)?)
             }
             Request::GetPrivileges(request) => self.answer_query(request, namespace::get_privileges).await?,
+            Request::ListAncestors(request) => self.answer_query(request, namespace::list_ancestors).await?,
             Request::CheckAccess(request) => self.answer_query(request, namespace::check_access).await?,
             Request::ReadLink(ReadLink { file }) => {
                 let result = self.read_state(move |view| namespace::read_link(view, file)).await;

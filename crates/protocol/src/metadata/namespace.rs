@@ -38,6 +38,7 @@ define_requests! {
         GetPrivileges => Privileges,
         RemoveDirectory => (),
         ReplaceDirectory => (),
+        ListAncestors => Vec<(FileId, Name)>,
     }
 }
 
@@ -156,6 +157,14 @@ pub struct SetAttributes {
 pub struct GetPrivileges {
     pub user: User,
     pub file: FileId,
+}
+
+/// Returns the nearest ancestors of a directory, the parent first, each with the name of its child. Like `getcwd`, it
+/// needs no permission on them. `user` must be able to search `directory`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAncestors {
+    pub user: User,
+    pub directory: FileId,
 }
 
 /// What a user's write does to a file's set-ID bits and capabilities.

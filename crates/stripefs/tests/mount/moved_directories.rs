@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -154,4 +155,35 @@ fn rename_between_hard_links_succeeds_beside_remote_mode_changes() {
         }
     });
     assert!(first.exists() && second.exists());
+}
+
+#[test]
+fn open_directories_are_exchanged_after_a_remote_exchange() {
+    let directory = SharedDirectory::create();
+    let names = ["first/job", "second/job"];
+    let _descriptors = names.map(|name| {
+        fs::create_dir_all(directory.get_path(0, name)).unwrap();
+        fs::File::open(directory.get_path(0, name)).unwrap()
+    });
+    fs::create_dir(directory.get_path(1, "first/job/entry")).unwrap();
+    for mount_index in [1, 0, 1, 0] {
+        let [first, second] = names.map(|name| directory.get_path(mount_index, name));
+        renameat_with(CWD, first, CWD, second, RenameFlags::EXCHANGE).unwrap();
+    }
+    assert!(directory.get_path(1, "first/job/entry").is_dir());
+}
+
+#[test]
+fn parent_follows_a_rename_into_a_directory_without_permissions() {
+    let directory = SharedDirectory::create();
+    for (mode, expected) in [(0o300, Ok(())), (0o000, Err(rustix::io::Errno::ACCESS))] {
+        fs::create_dir(directory.get_path(1, "job")).unwrap();
+        let job = fs::File::open(directory.get_path(0, "job")).unwrap();
+        let parent = directory.get_path(1, &format!("parent-{mode:o}"));
+        fs::create_dir(&parent).unwrap();
+        fs::rename(directory.get_path(1, "job"), parent.join("job")).unwrap();
+        fs::set_permissions(&parent, fs::Permissions::from_mode(mode)).unwrap();
+        assert_eq!(rustix::fs::mkdirat(&job, "../result", 0o755.into()), expected);
+        assert!(!directory.get_path(1, "result").exists());
+    }
 }

@@ -276,3 +276,43 @@ fn punch_past_the_end_needs_no_metadata_replica() {
         replicas.iter().for_each(|node| cluster.resume_node(*node).unwrap());
     });
 }
+
+#[test]
+fn punch_past_the_end_clears_a_later_set_user_id_bit() {
+    let directory = SharedDirectory::create();
+    let mode = rustix::fs::FallocateFlags::PUNCH_HOLE | rustix::fs::FallocateFlags::KEEP_SIZE;
+    for (name, writer_index) in [("empty", None), ("local", Some(0)), ("remote", Some(1))] {
+        let (files, path) = (directory.open_on_both_mounts(name), directory.get_path(1, name));
+        if let Some(index) = writer_index {
+            files[index].write_all_at(b"code", 0).unwrap();
+        }
+        for _ in 0..2 {
+            set_mode(&path, 0o4755);
+            rustix::fs::fallocate(&files[0], mode, 1 << 30, 10).unwrap();
+            assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, 0o755, "{name}");
+        }
+    }
+}
+
+#[test]
+fn stranger_clears_privileges_by_ftruncate_but_not_by_chown() {
+    let directory = SharedDirectory::create_as_root();
+    let [local, remote] = make_public(&directory);
+    let path = remote.join("program");
+    fs::write(&path, "code").unwrap();
+    set_mode(&path, 0o6755);
+    rustix::fs::setxattr(&path, "security.capability", &CAPABILITIES, XattrFlags::empty()).unwrap();
+    let get_privileges = || {
+        let has_capability = rustix::fs::getxattr(&path, "security.capability", &mut [0; 64]).is_ok();
+        (fs::metadata(&path).unwrap().mode() & 0o7777, has_capability)
+    };
+    assert_eq!(get_errno(run_as_user(STRANGER, &[], &local, || chown("program", None, None))), EPERM);
+    let file = open_file(&local.join("program"));
+    run_as_user(STRANGER, &[], &local, || {
+        assert_eq!(get_errno(chown("program", None, None)), EPERM);
+        assert_eq!(get_errno(rustix::fs::fchown(File::open("program").unwrap(), None, None)), EPERM);
+    });
+    assert_eq!(get_privileges(), (0o6755, true));
+    run_as_user(STRANGER, &[], &local, || file.set_len(1)).unwrap();
+    assert_eq!(get_privileges(), (0o755, false));
+}

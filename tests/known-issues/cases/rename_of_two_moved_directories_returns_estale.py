@@ -1,7 +1,7 @@
 """Directories that another mount has moved can be renamed.
 
-Steps, without concurrency: mount 0 creates and opens first/job and second/job. Mount 1 (--control: mount 0) swaps them with RENAME_EXCHANGE.
-Mount 0 swaps them again. Expected: no error.
+Steps, without concurrency: mount 0 creates and opens old/first and old/second. Mount 1 (--control: mount 0) moves them to first/job and
+second/job. Mount 0 swaps those with RENAME_EXCHANGE. Expected: no error.
 """
 
 import ctypes
@@ -25,9 +25,11 @@ def run_rounds(_connection, local, remote):
     results = Counter()
     for index in range(ROUND_COUNT):
         for parent in ("first", "second"):
-            os.makedirs(f"{local}/{index}/{parent}/job")
-            os.open(f"{local}/{index}/{parent}/job", os.O_RDONLY)
-        results[tuple(exchange_directories(f"{mount}/{index}") for mount in (remote, local))] += 1
+            os.makedirs(f"{local}/{index}/old/{parent}")
+            os.open(f"{local}/{index}/old/{parent}", os.O_RDONLY)
+            os.mkdir(f"{remote}/{index}/{parent}")
+            os.rename(f"{remote}/{index}/old/{parent}", f"{remote}/{index}/{parent}/job")
+        results[exchange_directories(f"{local}/{index}")] += 1
     return dict(results)
 
 
@@ -36,8 +38,8 @@ def check_exchanges(cluster):
     os.chmod(cluster.directory, 0o755)
     os.chmod(cluster.mounts[0], 0o777)
     actual = start_process(run_rounds, cluster.mounts[0], cluster.mounts[0 if IS_CONTROL else 1])[0].recv()
-    expected = {("ok", "ok"): ROUND_COUNT}
-    return actual == expected, f"results of both exchanges: expected: {expected}; actual: {actual}"
+    expected = {"ok": ROUND_COUNT}
+    return actual == expected, f"results of the exchanges: expected: {expected}; actual: {actual}"
 
 
 run_test(check_exchanges, timeout=60)
