@@ -403,7 +403,7 @@ impl Filesystem for Dispatcher {
     ) {
         let (kind, range) = (to_lock_kind(lock_type), to_lock_range(first_offset, last_offset));
         let lock = LockRequest { owner: owner.0, pid: 0, family: LockFamily::Fcntl, kind, range };
-        run!(self, request, reply, |file_system, _| file_system.test_lock(handle, lock).await);
+        run!(self, request, reply, |file_system, caller| file_system.test_lock(caller, handle, lock).await);
     }
 
     fn setlk(

@@ -5,6 +5,7 @@
 
 mod buffers;
 mod descriptor_scan;
+mod lock_call;
 mod mappings;
 mod memory_lock;
 mod ring;

@@ -97,6 +97,10 @@ pub(super) enum SystemCall {
     Submit(Batch),
     /// `mmap` of a file with `MAP_SHARED`.
     SharedMap,
+    /// `fcntl` of the native ABI, with its third argument.
+    Control {
+        address: u64,
+    },
     /// `io_uring_enter`, or a kernel thread of `io_uring`.
     Ring,
     /// No call, or one that transfers no data.
@@ -145,6 +149,9 @@ impl SystemCall {
         let mut arguments = [0; 6];
         for (argument, field) in arguments.iter_mut().zip(fields) {
             *argument = u64::from_str_radix(field.strip_prefix("0x")?, 16).ok()?;
+        }
+        if number == libc::SYS_fcntl {
+            return Some(Self::Control { address: arguments[2] });
         }
         // On x86-64, `fchown` has the number of the 32-bit `ftruncate`, which refuses the length -1.
         if number == libc::SYS_fchown && arguments[1] as i32 == -1 {

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle};
 use stripefs_client::{FileLock, LockKind, LockRequest};
+use stripefs_layout::MAX_FILE_SIZE;
 use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
 
 use super::{FileSystem, Result};
@@ -47,27 +48,37 @@ async fn wait_for_pending_releases(open_file: &OpenFile, is_soft: bool) -> Resul
 }
 
 /// Converts a range that the kernel has computed from an inflated size.
-async fn deflate_range(open_file: &OpenFile, request: LockRequest) -> Result<LockRequest> {
-    let offsets = [request.range.start, request.range.end];
-    if offsets.iter().all(|offset| find_distance_from_end(*offset).is_none()) {
+async fn deflate_range(caller: &Caller, open_file: &OpenFile, request: LockRequest) -> Result<LockRequest> {
+    let Range { start, end } = request.range;
+    if start <= MAX_FILE_SIZE {
         return Ok(request);
     }
+    // If the mount cannot read the call, it takes a start near the inflated size for a relative one.
+    let relative_start = Box::pin(caller.get_thread().find_relative_lock_start()).await.unwrap_or(0);
+    let Some(origin_distance) = start.checked_sub_signed(relative_start).and_then(find_distance_from_end)
+    else {
+        return Ok(request);
+    };
     let size = open_file.file.get_size().await.map_err(|_| Errno::ENOLCK)?;
-    let [start, end] = offsets.map(|offset| {
-        find_distance_from_end(offset).map_or(Some(offset), |distance| size.checked_add_signed(distance))
-    });
-    Ok(LockRequest { range: start.ok_or(Errno::EINVAL)?..end.ok_or(Errno::EINVAL)?, ..request })
+    let true_start = size.checked_add_signed(origin_distance + relative_start).ok_or(Errno::EINVAL)?;
+    let true_end = if end == u64::MAX { end } else { true_start + (end - start) };
+    Ok(LockRequest { range: true_start..true_end, ..request })
 }
 
 impl FileSystem {
     pub(crate) async fn test_lock(
         &self,
+        caller: &Caller,
         handle: FileHandle,
         request: LockRequest,
     ) -> Result<Option<FileLock>> {
         let open_file = self.files.get(handle)?;
         wait_for_pending_releases(&open_file, self.is_soft).await?;
-        open_file.file.test_lock(deflate_range(&open_file, request).await?).await.map_err(to_lock_errno)
+        open_file
+            .file
+            .test_lock(deflate_range(caller, &open_file, request).await?)
+            .await
+            .map_err(to_lock_errno)
     }
 
     /// Any signal ends a wait with `EINTR`, as on a local file system.
@@ -81,7 +92,7 @@ impl FileSystem {
         let open_file = self.files.get(handle)?;
         wait_for_pending_releases(&open_file, self.is_soft).await?;
         open_file.inode.has_had_locks.store(true, Ordering::SeqCst);
-        let request = deflate_range(&open_file, request).await?;
+        let request = deflate_range(caller, &open_file, request).await?;
         let is_unlock = request.kind == LockKind::Unlock;
         if request.kind != LockKind::Exclusive {
             // The next holder must see the stores through this mount's mappings. A shared lock can be a downgrade.

@@ -336,6 +336,28 @@ fn lock_relative_to_the_end_ignores_the_inflated_size() {
 }
 
 #[test]
+fn only_locks_relative_to_the_end_are_converted_from_an_inflated_size() {
+    let directory = SharedDirectory::create();
+    let file = create_inflated_file(&directory, "file");
+    let (remote, size) = (open_file(&directory.get_path(1, "file")), CONTENT.len() as i64);
+    for (whence, l_start, l_len, expected) in [
+        (libc::SEEK_SET, 0x4aaa << 48, 1, (0x4aaa << 48, 1)),
+        (libc::SEEK_SET, 1, 0x4aaa << 48, (1, 0x4aaa << 48)),
+        (libc::SEEK_END, 1 << 50, -1, (size + (1 << 50) - 1, 1)),
+        (libc::SEEK_END, 0, 1 << 50, (size, 1 << 50)),
+        (libc::SEEK_END, 0, 0, (size, 0)),
+    ] {
+        let lock =
+            libc::flock { l_type: libc::F_WRLCK as i16, l_whence: whence as i16, l_start, l_len, l_pid: 0 };
+        // SAFETY: `F_OFD_SETLK` takes a pointer to `flock`.
+        assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &lock) }, 0);
+        let conflict = control_lock(&remote, libc::F_GETLK, libc::F_WRLCK, 0..0).unwrap();
+        assert_eq!((conflict.l_start, conflict.l_len), expected);
+        control_lock(&file, libc::F_OFD_SETLK, libc::F_UNLCK, 0..0).unwrap();
+    }
+}
+
+#[test]
 fn writers_on_many_mounts_inflate_and_see_each_others_records() {
     const MOUNT_COUNT: usize = 10;
     let cluster = start_cluster(MOUNT_COUNT);
