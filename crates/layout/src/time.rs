@@ -14,6 +14,14 @@ pub struct Timestamp {
     pub nanoseconds: u32,
 }
 
+impl Timestamp {
+    /// Returns whether this time is from before a step back of the clock that now shows `now`. Concurrent changes
+    /// take effect slightly out of the order of their times, so a time within the next whole second is not.
+    pub fn is_in_future(self, now: Self) -> bool {
+        self.seconds.saturating_sub(now.seconds) > 1
+    }
+}
+
 impl From<SystemTime> for Timestamp {
     fn from(time: SystemTime) -> Self {
         let total = match time.duration_since(SystemTime::UNIX_EPOCH) {

@@ -59,6 +59,9 @@ impl CacheState {
         {
             own_writes.record_times(&leased.attributes);
         }
+        if let Some(own_writes) = &mut cached.own_writes {
+            own_writes.discard_future_totals(leased.attributes.change_time);
+        }
         (cached.attributes, cached.entry_count) = (leased.attributes, leased.entry_count);
         (cached.has_extended_attributes, cached.access_acl) =
             (leased.has_extended_attributes, leased.access_acl);

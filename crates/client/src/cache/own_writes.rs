@@ -4,7 +4,7 @@
 //! until this client's next mutation.
 
 use rustc_hash::FxHashMap;
-use stripefs_layout::{BootTime, FileId};
+use stripefs_layout::{BootTime, FileId, Timestamp};
 use stripefs_protocol::metadata::{Attributes, FileKind, FileTotals, LeasedFile, User};
 
 use super::queries::QueryStart;
@@ -51,6 +51,11 @@ pub(super) struct OwnWrites {
 }
 
 impl OwnWrites {
+    /// Follows any change at `change_time`, which totals from before a step back of the clock would hide.
+    pub(super) fn discard_future_totals(&mut self, change_time: Timestamp) {
+        self.totals.take_if(|totals| totals.change_time.is_in_future(change_time));
+    }
+
     /// Follows a change of the modification time, which makes the objects forget theirs.
     pub(super) fn record_times(&mut self, attributes: &Attributes) {
         if let Some(totals) = &mut self.totals {

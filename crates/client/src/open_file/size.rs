@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use stripefs_layout::{ObjectId, Timestamp};
-use stripefs_protocol::metadata::{Attributes, FileTotals};
+use stripefs_protocol::metadata::{Attributes, FileTotals, ResetTimes};
 use stripefs_protocol::storage::{StatObject, StatResponse};
 use stripefs_rpc::Lane;
 
@@ -27,6 +27,17 @@ impl Snapshot {
         let size = objects.iter().map(|(_, stat)| stat.attributes.size).fold(view.size, u64::max);
         view.raise_known_size(size);
         Self { view, objects, size }
+    }
+
+    fn get_write_time(&self) -> Option<Timestamp> {
+        self.objects.iter().filter_map(|(_, stat)| stat.attributes.modification_time).max()
+    }
+
+    fn complete_attributes(&self, attributes: Attributes) -> Attributes {
+        let LayoutView { size, backed_bytes, modification_time, change_time, .. } = *self.view;
+        let totals = FileTotals { size, stored_bytes: backed_bytes, modification_time, change_time };
+        let totals = totals.include_objects(self.objects.iter().map(|(_, stat)| stat));
+        FileTotals { size: self.size, ..totals }.complete_attributes(attributes)
     }
 
     /// Returns the size that follows from the layout and from all objects but `object`.
@@ -107,16 +118,31 @@ impl OpenFile {
             return Ok((view.size, view.modification_time));
         }
         let snapshot = self.query_whole_records().await?;
-        let write_times = snapshot.objects.iter().filter_map(|(_, stat)| stat.attributes.modification_time);
-        Ok((snapshot.size, write_times.max().unwrap_or(snapshot.view.modification_time)))
+        Ok((snapshot.size, snapshot.get_write_time().unwrap_or(snapshot.view.modification_time)))
     }
 
     /// Replaces the lower bounds in `attributes` with exact values.
     pub(crate) async fn complete_attributes(self: &Arc<Self>, attributes: Attributes) -> Result<Attributes> {
         let snapshot = self.query_whole_records().await?;
-        let LayoutView { size, backed_bytes, modification_time, change_time, .. } = *snapshot.view;
-        let totals = FileTotals { size, stored_bytes: backed_bytes, modification_time, change_time };
-        let totals = totals.include_objects(snapshot.objects.iter().map(|(_, stat)| stat));
-        Ok(FileTotals { size: snapshot.size, ..totals }.complete_attributes(attributes))
+        let completed = snapshot.complete_attributes(attributes);
+        let now = self.context.write_clock.convert_time(self.context.runtime.get_wall_time());
+        if !completed.change_time.is_in_future(now) {
+            return Ok(completed);
+        }
+        let request = ResetTimes {
+            file: self.id,
+            generation: snapshot.view.get_generation(),
+            change_time: completed.change_time,
+            write_time: snapshot.get_write_time(),
+        };
+        match Box::pin(self.context.call_metadata(request)).await? {
+            None => Ok(completed),
+            Some(stored) if stored.is_exact => Ok(stored),
+            Some(stored) => {
+                // The objects may not refuse the old generation yet.
+                self.fetch_view(None).await?;
+                Ok(self.query_whole_records().await?.complete_attributes(stored))
+            }
+        }
     }
 }

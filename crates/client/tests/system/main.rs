@@ -7,6 +7,7 @@ mod archive;
 mod cache;
 mod cancellation;
 mod capabilities;
+mod clock_steps;
 mod coded;
 mod concurrent_names;
 mod failures;

@@ -110,6 +110,20 @@ pub fn set_modification_time(
     Ok(update.store_record()?)
 }
 
+/// Replaces a change time in the future, which would hide a change of the inode at `now`. Ignores a file without a record.
+pub fn reset_change_time(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+    now: Timestamp,
+) -> Result<(), StoreError> {
+    if let Some(record) =
+        FILES.get_row(transaction, &file)?.filter(|record| record.change_time.is_in_future(now))
+    {
+        FILES.put_row(transaction, &file, &FileRecord { change_time: now, ..record });
+    }
+    Ok(())
+}
+
 /// Replaces the striping of a file without objects.
 pub fn set_striping(
     transaction: &mut dyn Transaction,

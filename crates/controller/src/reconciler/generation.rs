@@ -6,13 +6,14 @@ use std::time::Duration;
 use stripefs_controller_state::command::file::{FileChange, ObjectTotals};
 use stripefs_controller_state::command::shard::ShardChange;
 use stripefs_controller_state::record::{FileRecord, SealState, SyncReason};
-use stripefs_layout::{BootTime, Generation};
+use stripefs_layout::{BootTime, Generation, Timestamp};
 use stripefs_planning::allocation;
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_planning::failover::is_object_lost;
 use stripefs_planning::groups::needs_groups;
 use stripefs_planning::hash::hash_pair;
-use stripefs_protocol::metadata::{MetadataError, estimate_stored_bytes};
+use stripefs_protocol::metadata::{MetadataError, ResetTimes, estimate_stored_bytes};
+use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
 use super::configure::align_to_batch;
 use super::{Reconciler, Step};
@@ -27,6 +28,7 @@ pub struct GenerationState {
     /// Since when the unsealed file has had no writer. It keeps moving while there is one.
     idle_since: Option<BootTime>,
     had_writers: bool,
+    last_writer_time: Option<(BootTime, Timestamp)>,
     /// Until then the file is sealed as soon as it has no writer.
     seal_demand_end: BootTime,
     revoked_generation: Generation,
@@ -51,6 +53,12 @@ impl GenerationState {
 
     pub fn restart_seal_delay(&mut self, now: BootTime) {
         self.idle_since = Some(now);
+    }
+
+    /// A close is reported with the next renewal, so it may have preceded a step back of the clock within that interval.
+    fn record_writer_time(&mut self, now: BootTime, wall_time: Timestamp) {
+        self.last_writer_time.take_if(|last| last.1 <= wall_time || now - last.0 >= SESSION_POLL_INTERVAL);
+        self.last_writer_time.get_or_insert((now, wall_time));
     }
 
     pub fn has_write_demands(&self) -> bool {
@@ -124,6 +132,9 @@ impl Reconciler {
             totals.stored_bytes = totals
                 .stored_bytes
                 .map(|bytes| estimate_stored_bytes(bytes, written_bytes, backed_bytes, size));
+            // An earlier seal has recorded that write, and the change time may have been reset since then.
+            totals.modification_time.take_if(|time| *time == record.modification_time);
+            totals.modification_time.inspect(|&time| self.request_time_reset(step, time));
             if let Some(time) = totals.modification_time.filter(|time| *time < record.modification_time) {
                 step.changes.push(FileChange::RecordWriteTime { generation, time });
             }
@@ -134,6 +145,21 @@ impl Reconciler {
         }
         if finishes_seal || generation > record.confirmed_generation {
             step.changes.push(FileChange::ConfirmGeneration { generation, totals });
+        }
+    }
+
+    /// Reports a time that was in the future while the file had a writer, and so may hide a write.
+    fn request_time_reset(&self, &Step { controller, file, record, .. }: &Step, write_time: Timestamp) {
+        let Ok(Some((_, _, inode_time))) = (controller.get_owner)(&*controller.get_view(), file) else {
+            return;
+        };
+        let change_time = write_time.max(record.change_time).max(inode_time);
+        if change_time.is_in_future(controller.runtime.get_wall_time())
+            && self.generation.last_writer_time.is_none_or(|(_, time)| change_time.is_in_future(time))
+        {
+            let request =
+                ResetTimes { file, generation: record.generation, change_time, write_time: Some(write_time) };
+            controller.time_resets.lock().insert(file, request);
         }
     }
 
@@ -181,6 +207,7 @@ impl Reconciler {
             || state.has_write_demands()
         {
             state.restart_seal_delay(step.now);
+            state.record_writer_time(step.now, step.controller.runtime.get_wall_time());
         }
         let idle_since = *state.idle_since.get_or_insert(step.now);
         // With writers, this polls in case a notification is lost.

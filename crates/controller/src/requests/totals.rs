@@ -6,7 +6,9 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use stripefs_layout::FileId;
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{FileError, FileTotals, GetLayout, LayoutGrant, MetadataError, Route};
+use stripefs_protocol::metadata::{
+    FileError, FileTotals, GetLayout, LayoutGrant, MetadataError, ResetTimes, Route,
+};
 use stripefs_protocol::storage::{ObjectAccess, StatObject};
 use stripefs_rpc::Lane;
 
@@ -40,6 +42,11 @@ impl Controller {
             totals,
             is_unit_end && stats.iter().any(|stat| stat.attributes.append_end >= totals.size.max(1)),
         ))
+    }
+
+    /// Returns the times in the future that seals have found since the last call.
+    pub fn take_time_resets(&self) -> impl Iterator<Item = ResetTimes> + use<> {
+        std::mem::take(&mut *self.time_resets.lock()).into_values()
     }
 
     /// Returns the data of `file` without copies and parities, or `None` unless all of its objects answer in time.

@@ -119,8 +119,7 @@ impl Inode {
     /// Sets the change time. Concurrent commands commit slightly out of the order of their times, which
     /// must not move it backwards; a larger step back is a corrected clock.
     pub fn mark_changed(&mut self, now: Timestamp) {
-        let is_reordered = now < self.change_time && self.change_time.seconds.abs_diff(now.seconds) <= 1;
-        if !is_reordered {
+        if self.change_time < now || self.change_time.is_in_future(now) {
             self.change_time = now;
         }
     }

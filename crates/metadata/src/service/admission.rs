@@ -83,6 +83,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | LayoutRequest::RestoreFile(_)
             | LayoutRequest::FindFreedWrite(_)
             | LayoutRequest::ListFreedErasures(_)
+            | LayoutRequest::ResetTimes(_)
             | LayoutRequest::GetArchiveState(_),
         )
         | MetadataRequest::Lease(LeaseRequest::RenewLeases(_) | LeaseRequest::RequestSeal(_))

@@ -297,6 +297,9 @@ impl Leader {
                 let read = self.read_applied_state(move |view| Ok(list_freed_erasures(view, file, &range)?));
                 encode_response::<ListFreedErasures>(self.run_with_confirmation(read).await?)
             }
+            LayoutRequest::ResetTimes(request) => {
+                encode_response::<ResetTimes>(Box::pin(self.reset_times(request)).await?)
+            }
             LayoutRequest::SetStriping(request) => {
                 let file = request.file;
                 self.commit_change::<()>(Change::SetStriping(request)).await?;

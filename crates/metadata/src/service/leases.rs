@@ -72,6 +72,7 @@ impl Conflicts {
             | Change::SetStriping(SetStriping { file, .. })
             // Its swap can complete an append, and waits for no client.
             | Change::StartMigration(StartMigration { file, restriping: Some(_), .. }) => (Some(*file), Vec::new()),
+            Change::ResetTimes(request) => (Some(request.file), Vec::new()),
             Change::BeginTerm { .. }
             | Change::StartMigration(_)
             | Change::PauseMigrations(_)

@@ -7,6 +7,7 @@ mod barrier_pauses;
 mod deadlines;
 mod dispatch;
 mod file_locks;
+mod future_times;
 mod grants;
 mod leader;
 mod leases;

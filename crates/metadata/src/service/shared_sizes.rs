@@ -66,7 +66,13 @@ impl Leader {
             let query = async { self.controller.query_file_totals(file).await.ok_or(()) };
             // Boxed to keep the future of every request small.
             match Box::pin(rounds.run(query)).await {
-                Ok(totals) => *attributes = totals.complete_attributes(attributes.clone()),
+                Ok(totals) => {
+                    let completed = totals.complete_attributes(attributes.clone());
+                    // Otherwise the client's own query resets the times.
+                    if !completed.change_time.is_in_future(self.runtime.get_wall_time()) {
+                        *attributes = completed;
+                    }
+                }
                 Err(()) => self.shared_sizes.0.lock().files.entry(file).or_default().has_failed = true,
             }
         }

@@ -23,7 +23,7 @@ use stripefs_layout::{ClientId, FileId, ServerId, SessionId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
     Create, FileError, Link, MetadataError, Name, OpenSession, PauseMigrations, Rename, RequestId,
-    SetAttributes, SetCopyCount, SetExtendedAttribute, SetFileLock, SetQuota, SetStriping,
+    ResetTimes, SetAttributes, SetCopyCount, SetExtendedAttribute, SetFileLock, SetQuota, SetStriping,
     StartArchiveAction, StartMigration, Unlink,
 };
 use tables::{CAPABILITY_KEY, LEADER_TERM, SCHEMA, SCHEMA_VERSION};
@@ -109,6 +109,7 @@ pub(crate) enum Change {
     RemoveDirectory(Unlink, FileId),
     /// Like `Rename`, with the condition of `RemoveDirectory`.
     ReplaceDirectory(Rename, FileId),
+    ResetTimes(ResetTimes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,6 +156,18 @@ impl Change {
         }
     }
 
+    /// Returns the file whose change time is set, besides those of the removed names.
+    fn get_changed_file(&self) -> Option<FileId> {
+        match self {
+            Self::Link(Link { file, .. })
+            | Self::SetAttributes(SetAttributes { file, .. })
+            | Self::SetExtendedAttribute(SetExtendedAttribute { file, .. })
+            | Self::SetAcl(SetExtendedAttribute { file, .. })
+            | Self::SetStriping(SetStriping { file, .. }) => Some(*file),
+            _ => None,
+        }
+    }
+
     pub fn get_request_id(&self) -> Option<RequestId> {
         match self {
             Self::Create(Create { id, .. })
@@ -189,6 +202,7 @@ impl Change {
             | Self::ReleaseFiles(_)
             | Self::SweepRetentions
             | Self::FenceWriters(_)
+            | Self::ResetTimes(_)
             | Self::UpdateOpenFiles(_)
             | Self::AdvanceSweepTimer(_)
             | Self::RecordServerCredential(..)
@@ -352,6 +366,7 @@ fn apply_change(
         Change::FenceWriters(file) => {
             encode_response(stripefs_controller_state::fence_writers(transaction, file))
         }
+        Change::ResetTimes(request) => encode_response(namespace::reset_times(transaction, request, now)),
         Change::EndLockWait(_) => Ok(encode_value(&LockOutcome::Refused(FileError::WouldBlock)).into()),
         Change::RecordServerCredential(server, name) => {
             tables::SERVER_CREDENTIALS.put_row(transaction, &server, &name);
@@ -385,7 +400,13 @@ fn apply_once(
     let closed_file = if let Change::RenameOverClosedFile(_, file) = change { Some(file) } else { None };
     // The commands of earlier versions must keep their effect.
     let names = if version >= 4 { change.list_removed_names() } else { Vec::new() };
+    let changed_file = change.get_changed_file().filter(|_| version >= 4);
     let apply = |transaction: &mut dyn Transaction| {
+        for file in
+            namespace::directory::find_named_files(transaction, &names)?.into_iter().chain(changed_file)
+        {
+            stripefs_controller_state::reset_change_time(transaction, file, time)?;
+        }
         quota::keep_charged_links(transaction, &names, |transaction| {
             apply_change(transaction, version, change, time, &mut is_final)
         })

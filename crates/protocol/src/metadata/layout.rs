@@ -24,7 +24,20 @@ define_requests! {
         GetArchiveState => ArchiveState,
         FindFreedWrite => FreedWrite,
         ListFreedErasures => FreedErasures,
+        ResetTimes => Option<super::Attributes>,
     }
+}
+
+/// Reports that a file's change time is in the future, where it hides later changes. The leader resets the times of an
+/// unsealed file, and returns the stored attributes. It returns `None` if that time is not in its own clock's future.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ResetTimes {
+    pub file: FileId,
+    /// The generation in which the file had these times.
+    pub generation: Generation,
+    pub change_time: Timestamp,
+    /// The latest of the objects' times.
+    pub write_time: Option<Timestamp>,
 }
 
 /// Asks about a write to an object that a restripe or a release has replaced and freed.

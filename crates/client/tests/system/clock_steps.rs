@@ -1,0 +1,105 @@
+//! A file's times after a step back of the wall clock.
+
+use std::sync::Arc;
+
+use stripefs_client::*;
+
+use crate::fixture::*;
+
+const STEP_SECONDS: i64 = 3600;
+const SEAL_SECONDS: u64 = 120;
+
+/// Returns a file that was written while the clock was ahead, which it still is.
+async fn write_in_future(has_cache: bool) -> (Cluster, Client, Arc<File>) {
+    let cluster = Cluster::start().await;
+    cluster.environment.set_wall_offset(STEP_SECONDS as _);
+    let (client, _) =
+        if has_cache { cluster.start_mount() } else { cluster.start_client(WaitPolicy::Timeout) };
+    let file = open_striped(&client, 3).await;
+    sleep_seconds(10).await;
+    file.write_at(0, create_data(1, 2 * UNIT)).await.unwrap();
+    sleep_seconds(1).await;
+    assert!(file.get_attributes().await.unwrap().modification_time.seconds >= STEP_SECONDS);
+    (cluster, client, file)
+}
+
+async fn correct_clock(cluster: &Cluster) {
+    cluster.environment.set_wall_offset(0);
+    sleep_seconds(10).await;
+}
+
+#[track_caller]
+fn assert_current_times(attributes: &Attributes) {
+    let times = [attributes.modification_time, attributes.change_time];
+    assert!(times.iter().all(|time| (20..STEP_SECONDS).contains(&time.seconds)), "{times:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_to_an_open_file_replaces_its_times() {
+    // The third object has no time from before the step.
+    for (has_cache, offset) in [(false, 0), (true, 0), (true, 2 * UNIT)] {
+        let (cluster, _client, file) = write_in_future(has_cache).await;
+        correct_clock(&cluster).await;
+        let mut last_time = Default::default();
+        for _ in 0..2 {
+            file.write_at(offset, create_data(2, 1)).await.unwrap();
+            let attributes = file.get_attributes().await.unwrap();
+            assert_current_times(&attributes);
+            assert!(attributes.modification_time.min(attributes.change_time) > last_time);
+            last_time = attributes.change_time;
+            sleep_seconds(10).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seal_replaces_the_times_that_have_hidden_a_write() {
+    for is_reopened in [false, true] {
+        let (cluster, client, mut file) = write_in_future(true).await;
+        if is_reopened {
+            file.close().await.unwrap();
+            sleep_seconds(SEAL_SECONDS).await;
+            file = open_striped(&client, 3).await;
+        }
+        correct_clock(&cluster).await;
+        file.write_at(0, create_data(2, 1)).await.unwrap();
+        file.close().await.unwrap();
+        sleep_seconds(SEAL_SECONDS).await;
+        assert_current_times(&client.get_attributes(file.get_id()).await.unwrap());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chmod_replaces_the_change_time() {
+    for (has_cache, is_sealed) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (cluster, client, file) = write_in_future(has_cache).await;
+        let old = file.get_attributes().await.unwrap();
+        if is_sealed {
+            file.close().await.unwrap();
+            sleep_seconds(SEAL_SECONDS).await;
+        }
+        correct_clock(&cluster).await;
+        if is_sealed {
+            assert_eq!(client.get_attributes(old.file).await.unwrap(), old);
+        }
+        let changes = AttributeChanges { mode: Some(0o600), ..Default::default() };
+        let changed = client.set_attributes(ROOT, old.file, changes, false).await.unwrap();
+        assert!(changed.change_time.seconds < STEP_SECONDS, "{changed:?}");
+        assert!(!is_sealed || changed.modification_time == old.modification_time);
+        sleep_seconds(SEAL_SECONDS).await;
+        assert_eq!(client.get_attributes(old.file).await.unwrap(), changed);
+    }
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write has kept the modification time")]
+async fn a_write_just_after_a_small_step_changes_the_time() {
+    let (cluster, _client, file) = write_in_future(false).await;
+    file.write_at(0, create_data(2, 1)).await.unwrap();
+    let old_time = file.get_attributes().await.unwrap().modification_time;
+    cluster.environment.set_wall_offset((STEP_SECONDS - 1) as _);
+    file.write_at(0, create_data(3, 1)).await.unwrap();
+    let new_time = file.get_attributes().await.unwrap().modification_time;
+    assert_ne!(new_time, old_time, "the write has kept the modification time");
+}
