@@ -1,4 +1,4 @@
-# `write_keeps_future_change_time` (open)
+# `write_keeps_future_change_time`
 
 **Found by.** An independent tester (a model).
 
@@ -6,6 +6,10 @@
 
 **Cause.** `st_ctime` is the maximum of the times of the inode, the file record and the objects.
 
-**Fix.** None was tried. Nothing else orders those three times, and the client merges attributes by the same maximum.
+**Fix.** A command that changes an inode also replaces its record's change time, if that is in the future. A later seal raises it only for a new write. After a write, the `stat` or seal that finds a change time in the future makes the leader reset it, as for the [modification time](bug-write_keeps_future_modification_time.md), whose limit applies.
 
-**Test.** None yet. The tester's script preloads libfaketime into the replicas, which CI does not install.
+**Rejected.** Resetting the time of any file at its `stat`. A leader whose clock is wrongly in the past would then overwrite the times of all files that are listed.
+
+**Test.** `a_chmod_replaces_the_change_time` and the others in `crates/client/tests/system/clock_steps.rs`.
+
+**Cost.** Such a command reads the file's record once more. There is a new request and a new command.

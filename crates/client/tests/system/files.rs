@@ -266,3 +266,22 @@ async fn a_write_replaces_the_time_of_a_sealed_file_after_the_clock_steps_back()
     sleep_seconds(120).await;
     assert_eq!(client.get_attributes(file.get_id()).await.unwrap().modification_time, write_time);
 }
+
+#[tokio::test(start_paused = true)]
+async fn holes_are_not_counted_once_an_incomplete_primary_has_caught_up() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_mount();
+    let file = open_striped(&client, 1).await;
+    file.write_at(MIB, create_data(1, 4096)).await.unwrap();
+    let mut connections = Vec::new();
+    for replica in crate::scrub::get_replicas(&client, &file).await {
+        connections.push(cluster.disconnect_server(replica.location.address));
+        file.write_at(0, create_data(2, 4096)).await.unwrap();
+    }
+    file.close().await.unwrap();
+    sleep_seconds(120).await;
+    assert!(client.get_attributes(file.get_id()).await.unwrap().stored_bytes >= 8192);
+    connections.into_iter().for_each(|connect| connect());
+    sleep_seconds(30).await;
+    assert_eq!(client.get_attributes(file.get_id()).await.unwrap().stored_bytes, 8192);
+}

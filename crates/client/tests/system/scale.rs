@@ -48,7 +48,9 @@ async fn a_swap_waits_for_no_holder_and_live_holders_acknowledge_it_within_a_few
     }
 }
 
+/// Its last assertion shows a known issue. The failure of any other one fails the test.
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the forgotten write has failed with EIO")]
 async fn a_write_is_not_repeated_after_its_object_has_forgotten_it() {
     let cluster = Cluster::start().await;
     // The second result gives the outcome of a write whose reply is lost.
@@ -75,7 +77,8 @@ async fn a_write_is_not_repeated_after_its_object_has_forgotten_it() {
     let results =
         (early_write.await, recent_write.await, late_write.await.map_err(|error| error.get_errno()));
     assert_eq!(read_runs(&*open_striped(&client, 1).await).await, [(1, 1)]);
-    assert_eq!(results, (Ok(()), Ok(()), Err(libc::EIO)));
+    assert_eq!((results.0, results.1), (Ok(()), Ok(())));
+    assert_ne!(results.2, Err(libc::EIO), "the forgotten write has failed with EIO");
 }
 
 #[tokio::test(start_paused = true)]

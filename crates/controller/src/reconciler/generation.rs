@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stripefs_controller_state::command::file::{FileChange, ObjectTotals};
 use stripefs_controller_state::command::shard::ShardChange;
-use stripefs_controller_state::record::{FileRecord, SealState, SyncReason};
+use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState, SyncReason};
 use stripefs_layout::{BootTime, Generation, Timestamp};
 use stripefs_planning::allocation;
 use stripefs_planning::cluster::TICK_INTERVAL;
@@ -31,6 +31,10 @@ pub struct GenerationState {
     last_writer_time: Option<(BootTime, Timestamp)>,
     /// Until then the file is sealed as soon as it has no writer.
     seal_demand_end: BootTime,
+    /// A seal with an incomplete primary may have counted the holes as data.
+    needs_recount: bool,
+    /// Clients may have cached the stored bytes of this generation.
+    recounted_generation: Option<Generation>,
     revoked_generation: Generation,
     /// At the last exchange of the lock state.
     had_fill: bool,
@@ -66,7 +70,7 @@ impl GenerationState {
     }
 
     pub fn awaits_seal(&self) -> bool {
-        self.idle_since.is_some()
+        self.idle_since.is_some() || self.needs_recount
     }
 }
 
@@ -80,6 +84,14 @@ impl Reconciler {
         // The stored bytes that a client has cached during a fill are an estimate.
         if std::mem::replace(&mut self.generation.had_fill, record.get_fill().is_some())
             && !self.generation.had_fill
+        {
+            locks.recall_read_leases(self.file);
+        }
+        if self
+            .generation
+            .recounted_generation
+            .take_if(|generation| *generation < record.generation)
+            .is_some()
         {
             locks.recall_read_leases(self.file);
         }
@@ -128,6 +140,7 @@ impl Reconciler {
                 coded_bytes += status.coded_bytes;
                 written_bytes += status.written_bytes;
             }
+            self.generation.needs_recount = totals.stored_bytes.is_none();
             let (backed_bytes, size) = (record.get_backed_bytes(), record.size.max(totals.size));
             totals.stored_bytes = totals
                 .stored_bytes
@@ -161,6 +174,40 @@ impl Reconciler {
                 ResetTimes { file, generation: record.generation, change_time, write_time: Some(write_time) };
             controller.time_resets.lock().insert(file, request);
         }
+    }
+
+    /// Seals the file again once its primaries can count its data, and returns whether it does.
+    pub(super) fn plan_recount(&mut self, step: &mut Step) -> bool {
+        let (record, cluster) = (step.record, step.cluster);
+        // The end of a fill seals the file again too.
+        if record.seal_state != SealState::Sealed
+            || record.stored_bytes < record.size
+            || record.backing.is_some()
+        {
+            return false;
+        }
+        // A new leader does not know whether the last seal had this primary.
+        if record.objects.iter().any(|object| !object.get_primary().is_complete) {
+            self.generation.needs_recount = true;
+            return false;
+        }
+        if !self.generation.needs_recount || record.objects.is_empty() {
+            return false;
+        }
+        // Readers wait for a seal.
+        let can_commit = |object: &ObjectRecord| {
+            object.is_activated
+                && !object.write_set.is_read_only()
+                && object.list_members().all(|member| cluster.is_available(member.target))
+        };
+        let can_seal = record.objects.iter().all(can_commit);
+        if can_seal {
+            self.generation.recounted_generation = Some(record.generation);
+            step.changes.push(FileChange::BeginSeal);
+        } else {
+            step.is_due(step.now + step.controller.options.seal_delay.max(TICK_INTERVAL));
+        }
+        can_seal
     }
 
     pub(super) fn fail_write_demands(&mut self, error: MetadataError) {

@@ -445,7 +445,11 @@ impl Reconciler {
         self.plan_damage_changes(step);
         let observation_count = step.changes.len();
         self.plan_reconfigurations(step);
-        if step.changes.len() == observation_count && !self.plan_restore(step) && !self.plan_restripe(step) {
+        if step.changes.len() == observation_count
+            && !self.plan_recount(step)
+            && !self.plan_restore(step)
+            && !self.plan_restripe(step)
+        {
             self.plan_write_or_seal(step);
         }
         if step.changes.len() == observation_count {

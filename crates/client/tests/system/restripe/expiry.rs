@@ -153,3 +153,36 @@ async fn an_overflow_does_not_refill_a_hole_in_the_freed_objects() {
     );
     assert_eq!(runs.await, [(1, UNIT), (2, UNIT + 5), (0, 5 * UNIT - 5), (2, UNIT), (3, 10)]);
 }
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the applied write has failed with EIO")]
+async fn a_write_succeeds_after_a_partition_of_over_a_day() {
+    let setup = Setup::start(1).await;
+    let (client, link) = setup.cluster.start_client(WaitPolicy::Forever);
+    let (writer, mut is_cut_off) = (open_striped(&client, 3).await, false);
+    link.set_interceptor(move |request| match request {
+        _ if is_cut_off => Fault::Refuse,
+        Request::Storage(StorageRequest::Mutate(_)) => {
+            is_cut_off = true;
+            Fault::LoseReply(Duration::ZERO)
+        }
+        _ => Fault::None,
+    });
+    let restripe_twice = async {
+        sleep_seconds(1).await;
+        for hour in [0, 25] {
+            setup.cluster.environment.set_wall_offset(hour * 3600);
+            setup.wait_for_end(setup.queue_restripe(&[(None, 2 + hour, 2)], None).await).await;
+            wait_until_freed(&setup).await;
+        }
+        link.clear_interceptor();
+    };
+    let (result, ()) = tokio::join!(writer.write_at(0, create_data(2, 10)), restripe_twice);
+    assert_eq!(read_runs(&setup.file).await, [(2, 10), (1, UNIT - 10)]);
+    assert_ne!(
+        result.map_err(|error| error.get_errno()),
+        Err(libc::EIO),
+        "the applied write has failed with EIO"
+    );
+}
