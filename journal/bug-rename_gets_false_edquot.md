@@ -9,7 +9,7 @@ files.
 
 **Fix.** The leader tells the state machine that the replaced file is closed, with the new command `RenameOverClosedFile`, so that old logs
 replay unchanged. It also discharges the destination's closed, unlinked files before a rename, `chown` or `chgrp`. The leader learns of a
-close with the client's next renewal, so a rename at once after the close can still be refused.
+close with the client's next renewal, for which a rename [waits](bug-rename_after_unlink_gets_false_edquot.md).
 
 **Test.** `a_rename_is_not_charged_for_the_closed_file_that_it_replaces` in `crates/stripefs/tests/mount/quota.rs`, which fails without the
 fix.

@@ -76,7 +76,7 @@ impl Handle {
             }
             // After a loss, the table no longer tells whether the caller believes that it holds further ranges.
             (LockKind::Unlock, true)
-                if self.file.list_lock_owners(self.number).is_empty()
+                if self.file.list_handle_releases(self.number).is_empty()
                     && (request.range == (0..u64::MAX) || self.file.check_locks(self.lock_epoch).is_ok()) =>
             {
                 handles.remove(&self.number).is_none()
@@ -508,30 +508,23 @@ impl File {
         let closed = State::Closed(self.get_generation());
         let state = std::mem::replace(&mut *self.state.write(), closed);
         let result = match state {
-            State::Open(handle) => handle.run_change(release_handle_locks(&handle.file, handle.number)).await,
+            State::Open(handle) => handle.run_change(handle.file.release_handle_locks(handle.number)).await,
             State::Closed(_) => Ok(()),
         };
         self.check_writes().and(result)
     }
 }
 
-async fn release_handle_locks(file: &OpenFile, handle: u64) -> Result<()> {
-    for (owner, family) in file.list_lock_owners(handle) {
-        file.release_locks(handle, owner, family).await?;
-    }
-    Ok(())
-}
-
 impl Drop for Handle {
     /// The session outlives the handle, so nothing else would release the locks that remain.
     fn drop(&mut self) {
         self.file.locking_handles.lock().remove(&self.number);
-        if self.file.list_lock_owners(self.number).is_empty() {
+        if self.file.list_handle_releases(self.number).is_empty() {
             return;
         }
         let (file, number, record) = (self.file.clone(), self.number, self.record.get_mut().take());
         self.file.context.runtime.spawn(async move {
-            while release_handle_locks(&file, number).await.is_err_and(|error| error.is_retryable()) {
+            while file.release_handle_locks(number).await.is_err_and(|error| error.is_retryable()) {
                 file.context.runtime.sleep(SESSION_POLL_INTERVAL).await;
             }
             drop(record);

@@ -56,6 +56,9 @@ struct LockedRange {
     /// The holder's `grant_count` after the grant of this range.
     #[serde(skip)]
     grant_number: u64,
+    /// The handle of that grant.
+    #[serde(skip)]
+    handle: u64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -95,8 +98,23 @@ impl Holder {
         }
     }
 
-    /// `old_grant_count` is from before `request` was sent.
-    fn apply_request(&mut self, request: &LockRequest, old_grant_count: u64) {
+    /// Returns the ranges to unlock at the close of `handle`. A running call keeps its own handle.
+    fn list_handle_ranges(&self, handle: u64) -> Vec<Range<u64>> {
+        let own_ranges = self.ranges.iter().filter(|(_, range)| range.handle == handle);
+        let ranges = Vec::from_iter(own_ranges.map(|(start, range)| *start..range.end));
+        // The ranges of abandoned requests are unknown.
+        let releases_all_locks = match self.abandoned_count {
+            0 => self.handle == handle && !ranges.is_empty(),
+            _ => self.handle == handle || !ranges.is_empty(),
+        };
+        if releases_all_locks && ranges.len() == self.ranges.len() {
+            return Vec::from_iter(std::iter::once(0..u64::MAX));
+        }
+        ranges
+    }
+
+    fn apply_request(&mut self, request: &LockRequest, request_start: RequestStart) {
+        let RequestStart { handle, grant_count: old_grant_count, .. } = request_start;
         let Range { start, end } =
             if request.family == LockFamily::Flock { 0..u64::MAX } else { request.range.clone() };
         let is_unlock = request.kind == LockKind::Unlock;
@@ -110,7 +128,7 @@ impl Holder {
         }
         if !is_unlock {
             self.grant_count += 1;
-            self.ranges.insert(start, LockedRange { end, grant_number: self.grant_count });
+            self.ranges.insert(start, LockedRange { end, grant_number: self.grant_count, handle });
         }
     }
 }
@@ -198,7 +216,7 @@ impl LockTable {
         holder.abandoned_count -= resolved_count;
         holder.unanswered_count = holder.unanswered_count.saturating_sub(1 + resolved_count);
         if is_applied {
-            holder.apply_request(request, start.grant_count);
+            holder.apply_request(request, start);
             if request.kind != LockKind::Unlock {
                 holder.handle = start.handle;
             }
@@ -223,7 +241,10 @@ impl OpenFile {
 
     pub(crate) fn recover_locks(&self, record: Record<LockTableRecord>, value: LockTableRecord) {
         let LockTableRecord { session, mut holders, epoch, .. } = value;
-        holders.values_mut().for_each(|holder| holder.abandoned_count = holder.unanswered_count);
+        for holder in holders.values_mut() {
+            holder.abandoned_count = holder.unanswered_count;
+            holder.ranges.values_mut().for_each(|range| range.handle = holder.handle);
+        }
         let session = session.map(|id| {
             self.context.sessions.get_current().filter(|session| session.id == id).unwrap_or_else(|| {
                 let ended_session = Session::recover(id, BootTime::default());
@@ -326,16 +347,25 @@ impl OpenFile {
         self.send_lock_request(handle, &LockRequest::create_release(owner, family), false, None).await
     }
 
-    /// Returns the owners that may have got their last lock through `handle`. A running call keeps its own handle.
-    pub(crate) fn list_lock_owners(&self, handle: u64) -> Vec<(u64, LockFamily)> {
-        let locks = self.locks.lock();
-        let may_have_locks = |holder: &Holder| !holder.ranges.is_empty() || holder.abandoned_count > 0;
-        locks
-            .holders
-            .iter()
-            .filter(|(_, holder)| holder.handle == handle && may_have_locks(holder))
-            .map(|(owner, _)| *owner)
-            .collect()
+    /// Releases the locks that were taken through `handle`.
+    pub(crate) async fn release_handle_locks(&self, handle: u64) -> Result<()> {
+        if self.list_handle_releases(handle).is_empty() {
+            return Ok(());
+        }
+        let close_mutex = self.locks.lock().close_mutex.clone();
+        let _close_guard = close_mutex.lock().await;
+        for request in self.list_handle_releases(handle) {
+            self.send_lock_request(handle, &request, false, None).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn list_handle_releases(&self, handle: u64) -> Vec<LockRequest> {
+        let list_releases = |(&(owner, family), holder): (_, &Holder)| {
+            let ranges = holder.list_handle_ranges(handle).into_iter();
+            ranges.map(move |range| LockRequest { range, ..LockRequest::create_release(owner, family) })
+        };
+        self.locks.lock().holders.iter().flat_map(list_releases).collect()
     }
 }
 

@@ -348,3 +348,22 @@ async fn a_failed_close_of_an_expired_session_is_repeated() {
     sleep_seconds(15).await;
     assert_eq!(other.get_attributes(file.get_id()).await, Err(FileError::StaleHandle.into()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_close_releases_only_the_ranges_of_its_handle() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let (other, _) = cluster.open_file().await;
+    let locks = [0..10, 20..30].map(|range| LockRequest { range, ..create_lock(LockKind::Exclusive) });
+    for (first_index, second_index) in [(1, 0), (0, 1)] {
+        let files = [open_striped(&client, 3).await, open_striped(&client, 3).await];
+        for (file, lock) in files.iter().zip(&locks) {
+            file.set_lock(lock.clone()).await.unwrap();
+        }
+        let is_locked = async |index: usize| other.test_lock(locks[index].clone()).await.unwrap().is_some();
+        files[first_index].close().await.unwrap();
+        assert_eq!((is_locked(first_index).await, is_locked(second_index).await), (false, true));
+        files[second_index].close().await.unwrap();
+        assert!(!is_locked(second_index).await);
+    }
+}

@@ -62,7 +62,7 @@ struct SubjectTotals {
     unsampled_bytes: u64,
 }
 
-/// Has each file from its first write until it is sealed.
+/// Has each file from its first writable layout until it is sealed.
 #[derive(Default)]
 pub(crate) struct AllowanceTable {
     files: BTreeMap<FileId, WrittenFile>,
@@ -207,6 +207,10 @@ impl AllowanceTable {
 
     pub fn get_unmeasured_bytes(&self, file: FileId) -> u64 {
         self.files.get(&file).map_or(0, |written| written.unmeasured_bytes)
+    }
+
+    pub fn sum_unmeasured_bytes(&self, subject: QuotaSubject) -> u64 {
+        self.subjects.get(&subject).map_or(0, |totals| totals.unmeasured_bytes)
     }
 
     /// Returns whether `file` has a measurement that began after `measurement_count` was read.

@@ -85,6 +85,11 @@ pub(crate) fn list_subjects(view: &dyn View, file: FileId) -> Result<Vec<QuotaSu
     Ok(CHARGES.get_row(view, &file)?.iter().flat_map(Charge::list_subjects).collect())
 }
 
+/// Returns what `file` adds to the usage of each of its subjects.
+pub(crate) fn get_file_usage(view: &dyn View, file: FileId) -> Result<Usage> {
+    Ok(CHARGES.get_row(view, &file)?.map(|charge| charge.get_usage()).unwrap_or_default())
+}
+
 /// Returns unlinked files whose bytes are charged to one of `subjects`.
 pub(crate) fn list_charged_orphans(view: &dyn View, subjects: &[QuotaSubject]) -> Result<Vec<FileId>> {
     let is_charged = |charge: Charge| {

@@ -10,7 +10,9 @@ mod tracking;
 mod trees;
 
 pub(crate) use allowances::{AllowanceTable, UsageSample};
-pub(crate) use charge::{Charge, list_charged_orphans, list_entry_trees, list_subjects, record_measurements};
+pub(crate) use charge::{
+    Charge, get_file_usage, list_charged_orphans, list_entry_trees, list_subjects, record_measurements,
+};
 pub(crate) use links::keep_charged_links;
 pub(crate) use record::{QuotaRecord, build_report, has_limits, set_quota};
 pub(crate) use tracking::charge_changed_files;

@@ -69,6 +69,10 @@ impl Leader {
             // This follows the layout, so it has every privilege from before the generation.
             grant.has_privileges =
                 self.read_applied_rows(move |view| namespace::has_privileges(view, file)).await?;
+            if self.quotas.get_revision().has_limits {
+                // A punch requests no allowance, so only this makes the leader measure its file.
+                self.load_byte_quotas(file).await?;
+            }
             grant.quota_revision = self.quotas.get_revision();
         }
         if reason != GrantReason::Refresh {

@@ -201,7 +201,7 @@ impl Leader {
         }
     }
 
-    async fn wait_for_recalls(&self, files: &[FileId], exemption: Option<Exemption>) {
+    pub async fn wait_for_recalls(&self, files: &[FileId], exemption: Option<Exemption>) {
         loop {
             let (timeout, release) = {
                 let mut table = self.leases.table.lock();

@@ -8,14 +8,16 @@ use stripefs_consensus::View;
 use stripefs_controller_state::get_file_summary;
 use stripefs_controller_state::record::tables::PENDING_FILES;
 use stripefs_layout::FileId;
-use stripefs_protocol::metadata::{ALLOWANCE_DURATION, QuotaSubject, Rename, SetAttributes};
+use stripefs_protocol::metadata::{ALLOWANCE_DURATION, QuotaSubject, Rename, RenameMode, SetAttributes};
 use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
 use super::Leader;
+use super::quotas::exceeds_limit;
 use crate::failure::Result;
 use crate::namespace::directory::find_named_files;
 use crate::quota::{
-    QuotaRecord, UsageSample, has_limits, list_charged_orphans, list_entry_trees, list_subjects,
+    QuotaRecord, UsageSample, get_file_usage, has_limits, list_charged_orphans, list_entry_trees,
+    list_subjects,
 };
 use crate::state::Change;
 use crate::state::tables::{ORPHAN_PARENTS, UNCOUNTED_DIRECTORIES};
@@ -24,6 +26,9 @@ const MEASUREMENT_BATCH_SIZE: usize = 1024;
 /// By then a client has sent a renewal after the end of its allowance, and has the reply.
 const ALLOWANCE_TIMEOUT: Duration =
     ALLOWANCE_DURATION.saturating_add(SESSION_POLL_INTERVAL.saturating_mul(3));
+/// By then a client has reported an earlier close with a renewal.
+const CLOSE_REPORT_TIMEOUT: Duration = SESSION_POLL_INTERVAL.saturating_mul(3);
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 fn is_unsealed(view: &dyn View, file: FileId) -> Result<bool> {
@@ -88,17 +93,57 @@ impl Leader {
         self.with_sessions(|table| !table.may_have_unknown_writers() && !table.locks.is_locked(file))
     }
 
-    /// Precedes a command that moves a file to `subjects`, so that their limits do not count closed orphans.
-    async fn prepare_transfer(&self, subjects: Vec<QuotaSubject>) -> Result<()> {
-        let load_records = move |view: &dyn View| {
-            subjects.into_iter().map(|subject| Ok(QuotaRecord::load_record(view, subject)?)).collect()
+    /// Precedes a command that moves `file` to `subjects`. If their limits may refuse it, this measures their open files
+    /// and waits for the reports of earlier closes.
+    async fn prepare_transfer(
+        &self,
+        file: FileId,
+        subjects: Vec<QuotaSubject>,
+        replaced_file: Option<FileId>,
+    ) -> Result<()> {
+        let load_quotas = |mut subjects: Vec<QuotaSubject>| {
+            self.read_applied_rows(move |view| {
+                let old_subjects = list_subjects(view, file)?;
+                subjects.retain(|subject| !old_subjects.contains(subject));
+                let quotas = subjects.into_iter().map(|subject| Ok(QuotaRecord::load_record(view, subject)?));
+                Ok((quotas.collect::<Result<Vec<_>>>()?, get_file_usage(view, file)?.bytes))
+            })
         };
-        let mut quotas: Vec<QuotaRecord> = self.read_applied_rows(load_records).await?;
-        quotas.retain(|quota| quota.limit_bytes.is_some() && quota.usage.unlinked_bytes > 0);
-        if !quotas.is_empty() {
-            self.discharge_closed_orphans(quotas.iter().map(|quota| quota.subject).collect()).await?;
+        let deadline = self.runtime.get_boot_time() + CLOSE_REPORT_TIMEOUT;
+        let (mut quotas, bytes) = load_quotas(subjects).await?;
+        quotas.retain(|quota| {
+            let unmeasured_bytes = self.quotas.table.lock().sum_unmeasured_bytes(quota.subject);
+            bytes > 0 && exceeds_limit(quota, 0, bytes.saturating_add(unmeasured_bytes))
+        });
+        if quotas.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let subjects = Vec::from_iter(quotas.iter().map(|quota| quota.subject));
+        let files = self.quotas.table.lock().list_files(Some(&subjects));
+        self.measure_files(files).await?;
+        if let Some(replaced_file) = replaced_file.filter(|&file| !self.is_closed(file)) {
+            let (quotas, bytes) = load_quotas(subjects.clone()).await?;
+            if quotas.iter().any(|quota| exceeds_limit(quota, 0, bytes)) {
+                // Under a lease, a client keeps a file open after its close.
+                self.wait_for_recalls(&[replaced_file], None).await;
+                while !self.is_closed(replaced_file) && self.runtime.get_boot_time() < deadline {
+                    self.runtime.sleep(CLOSE_POLL_INTERVAL).await;
+                }
+            }
+        }
+        loop {
+            let (quotas, bytes) = load_quotas(subjects.clone()).await?;
+            if !quotas.iter().any(|quota| quota.usage.unlinked_bytes > 0 && exceeds_limit(quota, 0, bytes)) {
+                return Ok(());
+            }
+            let has_discharged = self.discharge_closed_orphans(subjects.clone()).await?;
+            let can_fit = !quotas.iter().any(|quota| exceeds_limit(quota, quota.usage.unlinked_bytes, bytes));
+            if !can_fit || self.runtime.get_boot_time() >= deadline {
+                return Ok(());
+            } else if !has_discharged {
+                self.runtime.sleep(CLOSE_POLL_INTERVAL).await;
+            }
+        }
     }
 
     /// Returns the command for `request`, once the limits of the destination apply to recent writes and closes too.
@@ -115,16 +160,23 @@ impl Leader {
             Ok((
                 find_named_files(view, &names[..1])?.pop(),
                 find_named_files(view, &names[1..])?.pop(),
+                old_trees,
                 new_trees,
             ))
         };
-        let (source, destination, new_trees) = self.read_applied_rows(read).await?;
+        let (source, destination, old_trees, new_trees) = self.read_applied_rows(read).await?;
         let is_tracked = |&file: &FileId| self.quotas.table.lock().get_subjects(file).is_some();
         self.measure_files(Vec::from_iter(source.into_iter().chain(destination).filter(is_tracked))).await?;
-        if new_trees.is_empty() {
-            return Ok(Change::Rename(request));
+        if let Some(file) = destination.filter(|_| request.mode == RenameMode::Exchange) {
+            self.prepare_transfer(file, old_trees.into_iter().map(QuotaSubject::Tree).collect(), None)
+                .await?;
         }
-        self.prepare_transfer(new_trees.into_iter().map(QuotaSubject::Tree).collect()).await?;
+        let Some(source) = source.filter(|_| !new_trees.is_empty()) else {
+            return Ok(Change::Rename(request));
+        };
+        let replaced_file = destination.filter(|_| request.mode == RenameMode::Replace);
+        self.prepare_transfer(source, new_trees.into_iter().map(QuotaSubject::Tree).collect(), replaced_file)
+            .await?;
         Ok(match destination.filter(|&file| self.is_closed(file)) {
             Some(file) => Change::RenameOverClosedFile(request, file),
             None => Change::Rename(request),
@@ -142,7 +194,7 @@ impl Leader {
             self.measure_files([*file]).await?;
         }
         if owners != [None; 2] && self.quotas.get_revision().has_limits {
-            self.prepare_transfer(owners.into_iter().flatten().collect()).await?;
+            self.prepare_transfer(*file, owners.into_iter().flatten().collect(), None).await?;
         }
         Ok(())
     }

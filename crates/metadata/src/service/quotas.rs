@@ -11,7 +11,6 @@ use tokio::sync::Notify;
 
 use super::{Leader, MAX_WAIT};
 use crate::failure::Result;
-use crate::namespace::get_inode;
 use crate::quota::{self, AllowanceTable, QuotaRecord};
 use crate::state::Change;
 
@@ -54,7 +53,7 @@ impl Quotas {
     }
 }
 
-fn exceeds_limit(quota: &QuotaRecord, freed_bytes: u64, write_bytes: u64) -> bool {
+pub(super) fn exceeds_limit(quota: &QuotaRecord, freed_bytes: u64, write_bytes: u64) -> bool {
     let bytes = quota.usage.bytes.saturating_sub(freed_bytes).saturating_add(write_bytes);
     quota.limit_bytes.is_some_and(|limit| bytes > limit.get())
 }
@@ -103,7 +102,7 @@ impl Leader {
     }
 
     /// Tracks `file`, and returns those of its quotas that limit bytes.
-    async fn load_byte_quotas(&self, file: FileId) -> Result<Vec<QuotaRecord>> {
+    pub async fn load_byte_quotas(&self, file: FileId) -> Result<Vec<QuotaRecord>> {
         let read = move |view: &dyn View| {
             let subjects = quota::list_subjects(view, file)?.into_iter();
             subjects.map(|subject| Ok(QuotaRecord::load_record(view, subject)?)).collect()
@@ -153,14 +152,18 @@ impl Leader {
                 files
             };
             if is_exceeded && has_measured_all {
-                if quotas.iter().any(|quota| exceeds_limit(quota, quota.usage.unlinked_bytes, write_bytes)) {
+                // The written file stays open, even if it is unlinked.
+                let own_usage =
+                    self.read_applied_rows(move |view| Ok(quota::get_file_usage(view, file)?)).await?;
+                if quotas.iter().any(|quota| {
+                    let freed_bytes = quota.usage.unlinked_bytes.saturating_sub(own_usage.unlinked_bytes);
+                    exceeds_limit(quota, freed_bytes, write_bytes)
+                }) {
                     return Ok(QuotaDecision::Exceeded);
                 } else if self.discharge_closed_orphans(subjects).await? {
                     continue;
                 }
-                let is_linked =
-                    self.read_applied_rows(move |view| get_inode(view, file)).await?.link_count > 0;
-                return Ok(if is_linked { QuotaDecision::AwaitingDeletion } else { QuotaDecision::Exceeded });
+                return Ok(QuotaDecision::AwaitingDeletion);
             } else if !is_exceeded && self.runtime.get_boot_time() >= deadline {
                 if request.may_overwrite {
                     return Ok(QuotaDecision::AwaitingMeasurement);

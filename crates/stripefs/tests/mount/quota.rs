@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, chown};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use libc::{EDQUOT, EXDEV};
-use rustix::fs::FallocateFlags;
+use rustix::fs::{CWD, FallocateFlags, RenameFlags, renameat_with};
 use stripefs_local::NodeKind;
 
 use crate::fixture::{CommandRunner, assert_contains};
@@ -270,4 +270,75 @@ fn mapped_overwrites_between_holes_succeed_at_a_full_quota() {
     mapping.sync_pages();
     let content = read_content(&file);
     assert_eq!(Vec::from_iter(offsets.map(|offset| content[offset])), [2; 32]);
+}
+
+#[test]
+fn a_closed_orphan_refuses_no_write_to_another_orphan() {
+    let cluster = start_limited_cluster();
+    let [old_file, new_file] = ["tree/old", "tree/new"].map(|name| {
+        let file = cluster.open_file(0, name);
+        fs::remove_file(cluster.get_path(0, name)).unwrap();
+        file
+    });
+    old_file.write_all_at(&vec![1; 15 * MIB], 0).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            // This stands for the delay of the close's report, which a test cannot control.
+            std::thread::sleep(std::time::Duration::from_millis(300));
+            drop(old_file);
+        });
+        new_file.write_all_at(&vec![1; 4 * MIB], 0).unwrap();
+    });
+}
+
+#[test]
+fn a_closed_orphan_refuses_no_rename() {
+    let cluster = start_limited_cluster();
+    let [source, destination] = ["new", "tree/file"].map(|name| cluster.get_path(0, name));
+    fs::write(&source, vec![1; 10 * MIB]).unwrap();
+    fs::write(&destination, vec![1; 10 * MIB]).unwrap();
+    assert_eq!(get_usage(&cluster, "mnt/0/tree"), [10 * MIB, 1]);
+    fs::remove_file(&destination).unwrap();
+    fs::rename(&source, &destination).unwrap();
+}
+
+#[test]
+fn a_rename_is_not_charged_for_a_destination_that_was_just_closed() {
+    let cluster = start_limited_cluster();
+    let [source, destination] = ["new", "tree/file"].map(|name| cluster.get_path(0, name));
+    fs::write(&source, vec![1; 10 * MIB]).unwrap();
+    fs::write(&destination, vec![1; 10 * MIB]).unwrap();
+    fs::rename(&source, &destination).unwrap();
+}
+
+#[test]
+fn a_rename_counts_the_open_files_of_its_destination() {
+    let cluster = start_limited_cluster();
+    let [outside, inside] = ["large", "tree/empty"].map(|name| cluster.get_path(0, name));
+    fs::write(&outside, vec![1; 10 * MIB]).unwrap();
+    fs::write(&inside, []).unwrap();
+    let file = cluster.open_file(0, "tree/open");
+    for (source, destination, flags) in
+        [(&outside, &inside, RenameFlags::empty()), (&inside, &outside, RenameFlags::EXCHANGE)]
+    {
+        file.set_len(0).unwrap();
+        wait_until("the truncate is measured", || get_usage(&cluster, "mnt/0/tree")[0] == 0);
+        file.write_all_at(&vec![1; 10 * MIB], 0).unwrap();
+        assert_eq!(renameat_with(CWD, source, CWD, destination, flags), Err(rustix::io::Errno::DQUOT));
+    }
+}
+
+#[test]
+fn a_punch_in_a_sealed_file_is_discharged_before_its_close() {
+    let cluster = start_cluster(1);
+    fs::create_dir(cluster.get_path(0, "tree")).unwrap();
+    fs::write(cluster.get_path(0, "tree/old"), vec![1; 10 * MIB]).unwrap();
+    // The upload needs a seal, so the leader does not track the file when the quota is set.
+    cluster.run_command("archive mnt/0/tree/old");
+    cluster.run_command("quota set --bytes 16M mnt/0/tree");
+    let file = cluster.open_file(0, "tree/old");
+    rustix::fs::fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, 9 * MIB as u64)
+        .unwrap();
+    fs::write(cluster.get_path(0, "tree/new"), vec![1; 10 * MIB]).unwrap();
+    wait_until("both files are measured", || get_usage(&cluster, "mnt/0/tree") == [11 * MIB, 2]);
 }
