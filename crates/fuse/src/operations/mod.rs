@@ -129,7 +129,16 @@ impl FileSystem {
     ) -> Result<FileAttr> {
         let OpenFile { file, inode, .. } = &*self.files.get(handle)?;
         let request = inode.begin_locked_request(LockHolder::SizeUser);
-        let attributes = file.get_attributes().await.map_err(to_errno)?;
+        // The seek needs only the size, and the kernel does not apply the other attributes, which may be old.
+        let query_in_outage = async {
+            let size = self.client.query_size_in_outage(file.get_id()).await?;
+            Some(Attributes { size, ..inode.prepare_own_reply()? })
+        };
+        let attributes = tokio::select! {
+            biased;
+            result = file.get_attributes() => result.map_err(to_errno)?,
+            Some(attributes) = Box::pin(query_in_outage) => attributes,
+        };
         request.prepare_seek_reply(caller.to_writer(handle), &attributes).await?;
         Ok(to_fuse_attributes(&attributes))
     }

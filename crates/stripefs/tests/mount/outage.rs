@@ -102,3 +102,21 @@ fn two_mounts_append_in_turns_without_the_metadata_service() {
         assert_eq!(caller.join().unwrap().0, [b"ababab"; 2]);
     });
 }
+
+#[test]
+fn seek_to_the_end_needs_no_metadata_replica() {
+    crate::workers::run_with_mounts(1, "defaults", |cluster| {
+        // The size of this file is never inflated, which only the metadata service could undo.
+        let file = open_for_appending(&cluster.get_path(0, "file"));
+        file.write_all_at(b"data", 0).unwrap();
+        let replicas = cluster.list_nodes(stripefs_local::NodeKind::Metadata).unwrap();
+        replicas.iter().for_each(|node| cluster.pause_node(*node).unwrap());
+        // The mount answers from its cached attributes until their lease has expired.
+        std::thread::sleep(stripefs_protocol::timing::LEASE_DURATION);
+        let seeker =
+            std::thread::spawn(move || (rustix::fs::seek(&file, rustix::fs::SeekFrom::End(0)), file));
+        wait_until("the seek returns", || seeker.is_finished());
+        replicas.iter().for_each(|node| cluster.resume_node(*node).unwrap());
+        assert_eq!(seeker.join().unwrap().0, Ok(4));
+    });
+}
