@@ -6,6 +6,7 @@
 
 **Cause (from the source).** That thread caches the last page at the truncated size. The extension's reply then raises the kernel's size, and drops only the written pages.
 
-**Fix.** Not attempted, for lack of time. The mount could drop the last page before that reply, once short reads wait.
+**Failed attempt.** The mount dropped the pages from the truncate's size on before that reply, and the tester's script had no difference in 313 rounds.
+That needs short reads to wait, which [stalled other calls](bug-sendfile_after_racing_truncate_returns_zeros.md), so it was not merged.
 
 **Test.** `sendfile_after_racing_truncate_returns_zeros` has the same trigger and symptom, without the second thread.

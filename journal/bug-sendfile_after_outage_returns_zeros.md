@@ -9,6 +9,6 @@
 and a short page read waits only for a size that is inflated, unknown or deferred.
 
 **Failed attempts.** With short reads waiting for the first update after a lost lease, 15 of 16 files were still wrong. Waiting after the append as well made the reproducer pass,
-but [had to be reverted](bug-sendfile_after_racing_truncate_returns_zeros.md).
+but [had to be reverted](bug-sendfile_after_racing_truncate_returns_zeros.md). A bounded wait passed it too, but stalled other calls, and was not merged.
 
 **Test.** The expected-failure test `sendfile_after_outage_returns_zeros`.
