@@ -8,9 +8,11 @@ every acknowledged write, reads still waited, and nothing was rebuilt. Version 0
 **Cause.** The objects have a read-only write set with only that disk, which the next epoch must fence. `WriteSet::needs_fence` waives that
 only after a registration, a removal or a loss, and a failed disk answers no fence.
 
-**Fix.** Not fixed, and nothing was built. The state machine evaluates that rule, but a disk's failure is only in the leader's memory, so
-it would need a new command and record, and a wait for the disk's leases. For an open file, reads may also have seen unacknowledged writes
-on that disk, which can return after a restart. The wait ends once the server starts with an empty disk, as `TARGET_FAILED` advises.
+**Fix.** Not fixed. In one attempt, the leader waived the fence of a read-only write set once all of its disks had been failed for longer
+than a page lease, and told the next primary so in the configuration. The saved history supplied the tail that reads had seen, and a
+standby could form the next read-only write set. That passed an in-memory test for an open and a sealed file, which failed without it. It was
+left out because it changes a safety rule, and there was no time for a review or a run on real processes.
+The wait ends once the server starts with an empty disk, as `TARGET_FAILED` advises.
 
 **Test.** The expected-failure test `failed_lone_disk_blocks_returned_copy`. It fails the target with a file size limit; the tester shut
 down its file system.

@@ -11,6 +11,6 @@ down 20 s after that service had started, and registered only after the thaw.
 **Fix.** A disk that stalls for that timeout during the registration, beside a healthy one, becomes pending too. The registration starts
 again without it, as after a crash at that point.
 
-**Test.** `only_a_stalled_target_beside_a_healthy_one_ends_a_registration`.
+**Test.** `only_a_stalled_target_beside_a_healthy_one_ends_a_registration`. It failed when the registration ignored stalled targets.
 
 **Cost.** The server restarts when that disk answers.

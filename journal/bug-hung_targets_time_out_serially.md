@@ -8,6 +8,6 @@
 
 **Fix.** The durations outlast the attempts.
 
-**Test.** `targets_that_stall_together_share_one_timeout`.
+**Test.** `targets_that_stall_together_share_one_timeout`. It failed when each attempt cleared the durations.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** A requested restripe of such a file is aborted with that reason.
 
-**Test.** `the_restripe_of_partial_copies_is_aborted`.
+**Test.** `the_restripe_of_partial_copies_is_aborted`. Without the abort it failed, with one migration still queued.
 
 **Cost.** None.
 
