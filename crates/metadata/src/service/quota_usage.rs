@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use stripefs_consensus::View;
 use stripefs_controller_state::get_file_summary;
 use stripefs_controller_state::record::tables::PENDING_FILES;
-use stripefs_layout::FileId;
+use stripefs_layout::{BootTime, FileId};
 use stripefs_protocol::metadata::{ALLOWANCE_DURATION, QuotaSubject, Rename, RenameMode, SetAttributes};
 use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
@@ -119,31 +119,49 @@ impl Leader {
             return Ok(());
         }
         let subjects = Vec::from_iter(quotas.iter().map(|quota| quota.subject));
-        let files = self.quotas.table.lock().list_files(Some(&subjects));
-        self.measure_files(files).await?;
-        if let Some(replaced_file) = replaced_file.filter(|&file| !self.is_closed(file)) {
-            let (quotas, bytes) = load_quotas(subjects.clone()).await?;
-            if quotas.iter().any(|quota| exceeds_limit(quota, 0, bytes)) {
-                // Under a lease, a client keeps a file open after its close.
-                self.wait_for_recalls(&[replaced_file], None).await;
-                while !self.is_closed(replaced_file) && self.runtime.get_boot_time() < deadline {
-                    self.runtime.sleep(CLOSE_POLL_INTERVAL).await;
-                }
-            }
-        }
+        let measure_open_files = || {
+            let files = self.quotas.table.lock().list_files(Some(&subjects));
+            self.measure_files(files)
+        };
+        measure_open_files().await?;
+        let mut has_waited = false;
         loop {
+            let is_replaced_file_open = replaced_file.is_some_and(|file| !self.is_closed(file));
+            self.discharge_closed_orphans(subjects.clone()).await?;
             let (quotas, bytes) = load_quotas(subjects.clone()).await?;
-            if !quotas.iter().any(|quota| quota.usage.unlinked_bytes > 0 && exceeds_limit(quota, 0, bytes)) {
-                return Ok(());
+            let get_replaced_bytes = move |view: &dyn View| {
+                replaced_file.map_or(Ok(0), |file| Ok(get_file_usage(view, file)?.bytes))
+            };
+            let replaced_bytes = self.read_applied_rows(get_replaced_bytes).await?;
+            let freed_bytes = if is_replaced_file_open { 0 } else { replaced_bytes };
+            let depends_on_closes = quotas.iter().any(|quota| exceeds_limit(quota, freed_bytes, bytes))
+                && !quotas.iter().any(|quota| {
+                    exceeds_limit(quota, quota.usage.unlinked_bytes.saturating_add(replaced_bytes), bytes)
+                });
+            if !depends_on_closes || !self.may_wait_for_closes(&subjects, deadline) {
+                break;
             }
-            let has_discharged = self.discharge_closed_orphans(subjects.clone()).await?;
-            let can_fit = !quotas.iter().any(|quota| exceeds_limit(quota, quota.usage.unlinked_bytes, bytes));
-            if !can_fit || self.runtime.get_boot_time() >= deadline {
-                return Ok(());
-            } else if !has_discharged {
-                self.runtime.sleep(CLOSE_POLL_INTERVAL).await;
+            if !std::mem::replace(&mut has_waited, true) {
+                // Under a lease, a client keeps a file open after its close.
+                self.wait_for_recalls(replaced_file.as_slice(), None).await;
             }
+            self.runtime.sleep(CLOSE_POLL_INTERVAL).await;
         }
+        if has_waited {
+            measure_open_files().await?;
+        }
+        Ok(())
+    }
+
+    /// A timeout suspends the waits of `subjects` for as long. Otherwise they would add up, because the kernel
+    /// serializes a mount's renames.
+    fn may_wait_for_closes(&self, subjects: &[QuotaSubject], deadline: BootTime) -> bool {
+        let (mut timeout_times, now) = (self.quotas.close_timeout_times.lock(), self.runtime.get_boot_time());
+        timeout_times.retain(|_, time| now - *time < CLOSE_REPORT_TIMEOUT);
+        if now >= deadline {
+            timeout_times.extend(subjects.iter().map(|&subject| (subject, now)));
+        }
+        !subjects.iter().any(|subject| timeout_times.contains_key(subject))
     }
 
     /// Returns the command for `request`, once the limits of the destination apply to recent writes and closes too.

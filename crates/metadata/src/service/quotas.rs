@@ -1,6 +1,6 @@
 //! Sets and reports quotas, and decides whether a client may write.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -26,6 +26,8 @@ pub(super) struct Quotas {
     pub limits_changed: Notify,
     pub unsampled_subjects: Mutex<BTreeSet<QuotaSubject>>,
     pub samples_requested: Notify,
+    /// When a wait for the close of a subject's files last timed out.
+    pub close_timeout_times: Mutex<BTreeMap<QuotaSubject, BootTime>>,
 }
 
 impl Quotas {
@@ -38,6 +40,7 @@ impl Quotas {
             limits_changed: Notify::new(),
             unsampled_subjects: Mutex::default(),
             samples_requested: Notify::new(),
+            close_timeout_times: Mutex::default(),
         }
     }
 

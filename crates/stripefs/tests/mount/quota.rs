@@ -342,3 +342,36 @@ fn a_punch_in_a_sealed_file_is_discharged_before_its_close() {
     fs::write(cluster.get_path(0, "tree/new"), vec![1; 10 * MIB]).unwrap();
     wait_until("both files are measured", || get_usage(&cluster, "mnt/0/tree") == [11 * MIB, 2]);
 }
+
+#[test]
+fn a_rename_counts_the_writes_during_its_wait_for_a_close() {
+    let cluster = start_limited_cluster();
+    let [source, destination] = ["new", "tree/file"].map(|name| cluster.get_path(0, name));
+    fs::write(&source, vec![1; 10 * MIB]).unwrap();
+    let [orphan, output] = ["tree/file", "tree/output"].map(|name| cluster.open_file(0, name));
+    orphan.write_all_at(&vec![1; 7 * MIB], 0).unwrap();
+    fs::remove_file(&destination).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            // The rename must fail in any order. The delay puts the write after its first measurement.
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            output.write_all_at(&vec![1; 8 * MIB], 0).unwrap();
+            drop(orphan);
+        });
+        assert_eq!(get_errno(fs::rename(&source, &destination)), EDQUOT);
+    });
+}
+
+#[test]
+fn refused_renames_share_one_wait_for_a_close() {
+    let cluster = start_limited_cluster();
+    let [source, destination] = ["new", "tree/file"].map(|name| cluster.get_path(0, name));
+    fs::write(&source, vec![1; 10 * MIB]).unwrap();
+    let file = cluster.open_file(0, "tree/file");
+    file.write_all_at(&vec![1; 10 * MIB], 0).unwrap();
+    wait_until("a rename is refused before the timeout of 3 s", || {
+        let start_time = std::time::Instant::now();
+        assert_eq!(get_errno(fs::rename(&source, &destination)), EDQUOT);
+        start_time.elapsed().as_secs() < 2
+    });
+}
