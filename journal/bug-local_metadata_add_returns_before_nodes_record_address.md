@@ -16,6 +16,6 @@ The commands must fit between two of the nodes' polls, which are 5 s apart, so o
 
 **Fix.** The command also waits in a local cluster. A node that is paused or cut off during that wait is still not covered.
 
-**Test.** `metadata_replica_is_replaced_online` checks that the command outlasts the nodes' poll interval.
+**Test.** `metadata_replica_is_replaced_online` checks that the command outlasts the nodes' poll interval. Without the wait, it failed at that check.
 
 **Cost.** A local `metadata add` takes as long as any other.

@@ -8,7 +8,7 @@
 
 **Fix.** The reconciler seals such a file again once all of its primaries are complete and its write sets are available, and recalls its read leases. The record does not tell an estimate from a file without holes, so any of those that had an incomplete primary is sealed again.
 
-**Test.** `holes_are_not_counted_once_an_incomplete_primary_has_caught_up`.
+**Test.** `holes_are_not_counted_once_an_incomplete_primary_has_caught_up`, which failed without the fix. The tester's script passed on a test build.
 
 **Cost.** One more seal of those files.
 

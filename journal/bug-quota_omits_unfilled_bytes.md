@@ -21,3 +21,7 @@ counted twice, and gave other files `EDQUOT` (`sparse_overwrite_during_fill_gets
 **Tried and rejected.** The primary recorded the written ranges, and compared them with the source's map at each `stat` and `Configure`.
 By a review of its source, a silent source then delayed each of those, and so each failover, by a timeout of 200 ms, after which the count
 still omitted the writes. It also kept filled objects loaded. That is too much risk for an undercharge that ends with the fill.
+
+**Tried and rejected.** A `stat` of an unsealed, backed file counted its holes from the objects' maps, as `SEEK_HOLE` does. The case passed,
+but one `stat` of a file of 64 GiB with 5 MiB of data took 8.4 s on a loaded machine, with a request for each stripe unit. Larger requests
+would still grow with the file's data, and make `stat` wait for the tier. Quotas and seals would need the same maps on the leader.

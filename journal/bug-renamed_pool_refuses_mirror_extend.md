@@ -8,7 +8,7 @@
 
 **Fix.** If that pool has no active server, it counts those of all pools. A command in the log of an earlier version keeps its refusal.
 
-**Test.** `a_file_of_a_renamed_pool_gets_another_copy`.
+**Test.** `a_file_of_a_renamed_pool_gets_another_copy`. Without the fix, it failed with the message above.
 
 **Cost.** None.
 
