@@ -138,8 +138,11 @@ fn rebuild_record(
     // A lost disk explains an absent member, but so does a release while the found member's server was down.
     let is_behind =
         |generation| objects.iter().filter(lacks_member).any(|object| object.is_older_than(generation));
+    let is_unconfirmed = |object: &FoundObject| {
+        object.is_older_than(record.confirmed_generation) && !object.is_omitted_by_branch(record)
+    };
     let may_be_outdated = has_later_object(&summary.components, evidence)
-        || is_behind(record.confirmed_generation)
+        || objects.iter().filter(lacks_member).any(is_unconfirmed)
         || objects.iter().any(|object| object.may_be_outdated(evidence, loss));
     let are_objects_freed = !has_replicas || (!loss.can_hide_objects && (lacks_objects || may_be_outdated));
     let are_all_objects_gone = !has_replicas && !objects.is_empty();

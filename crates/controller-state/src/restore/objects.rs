@@ -11,7 +11,7 @@ use stripefs_protocol::inventory::{InventoryContent, ObjectInventory};
 use super::FileEvidence;
 use super::loss::DiskLoss;
 use crate::record::{
-    AccessMode, BackingRecord, ComponentObjects, FileUpdate, Freeze, ObjectRecord, Replica, Role,
+    AccessMode, BackingRecord, ComponentObjects, FileRecord, FileUpdate, Freeze, ObjectRecord, Replica, Role,
     ShardLocation, ShardRecord, SourceRecord, SyncReason, WriteSet,
 };
 
@@ -108,6 +108,14 @@ impl FoundObject<'_> {
     pub fn is_older_than(&self, generation: Generation) -> bool {
         self.get_newest_history()
             .is_some_and(|newest| (Generation(1)..generation).contains(&newest.generation))
+    }
+
+    /// Returns whether an earlier restore has lacked the object, so that its cluster confirmed generations without it.
+    /// Had it continued the object, then one lost failure domain could not hide that write set.
+    pub fn is_omitted_by_branch(&self, record: &FileRecord) -> bool {
+        let branch = record.confirmed_generation.get_branch();
+        record.can_omit_lost_objects()
+            && self.get_newest_history().is_some_and(|newest| newest.generation.get_branch() < branch)
     }
 
     /// Returns the replicas and the write set. Each replica that has activated the newest epoch has every

@@ -65,6 +65,7 @@ fn restore_replicas(
             object: ObjectId(1),
             label: summary.encode_label(Timestamp::default()),
             activated_epoch: Epoch(epoch),
+            generation: Generation(5),
             write_set: members.map(|id| (ReplicaId(id.into()), TargetId(id))).to_vec(),
             last_sequence: committed.last,
             covered: VersionSet::from_prefix(committed.last),
@@ -125,6 +126,21 @@ fn a_replica_whose_peer_is_gone_is_current_only_if_one_lost_domain_explains_that
     let outcomes =
         [0, 1, 2].map(|count| restore_replicas(&create_summary(1, false), &[(1, 3, [1, 2])], false, count).0);
     assert_eq!(outcomes, [FileOutcome::Outdated, FileOutcome::Rebuilt, FileOutcome::Outdated]);
+}
+
+#[test]
+fn a_returned_object_is_not_outdated_by_the_generations_that_omitted_it() {
+    let mut summary = create_summary(1, false);
+    summary.record.seal_state = crate::record::SealState::Sealed;
+    let branch_start = Generation(5).get_next_branch_start();
+    for (generation, lost_domain_count, expected) in [
+        (Generation(6), 1, FileOutcome::Outdated),
+        (branch_start, 1, FileOutcome::Rebuilt),
+        (branch_start, 2, FileOutcome::Outdated),
+    ] {
+        (summary.record.generation, summary.record.confirmed_generation) = (generation, generation);
+        assert_eq!(restore_replicas(&summary, &[(1, 3, [1, 2])], false, lost_domain_count).0, expected);
+    }
 }
 
 #[test]
