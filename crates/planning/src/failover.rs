@@ -138,6 +138,7 @@ impl FailoverPlanner<'_> {
         let plan = self.finish_plan(draft, is_read_only);
         let current_members = object.write_set.members.iter().map(|&id| MemberChoice::Existing(id));
         let has_changed = !plan.members.iter().copied().eq(current_members)
+            || is_read_only != object.write_set.is_read_only()
             || !plan.promoted.is_empty()
             || object.list_destinations().any(|destination| plan.abandoned.contains(&destination.id));
         (has_changed || failures.needs_epoch || is_epoch_stale(cluster, object)).then_some(plan)

@@ -68,6 +68,9 @@ pub enum FileChange {
     LimitNewWriteSets(u8),
     /// Follows the `PrepareWrite` of a sealed file, whose record has the modification time. The objects forget theirs.
     ClearWriteTimes,
+    /// Every object of a sealed file has committed this generation, except the lost ones. Their disks may return with old
+    /// modification times, so the last pending change stays in the record.
+    ConfirmPartialGeneration(Generation),
 }
 
 pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Result<(), UpdateError> {
@@ -107,6 +110,11 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
             }
             FileChange::ConfirmGeneration { generation, totals } => {
                 confirm_generation(&mut update, generation, totals);
+            }
+            FileChange::ConfirmPartialGeneration(generation) => {
+                let last_change = update.record.pending_changes.pop();
+                update.record.confirm_generation(generation);
+                update.record.pending_changes.extend(last_change);
             }
             FileChange::Object { object, epoch, change } => {
                 object::apply_change(&mut update, object, epoch, change, command.now)?;

@@ -56,7 +56,7 @@ pub struct FileRecord {
     pub barrier_generation: Generation,
     /// Every object has committed this generation.
     pub confirmed_generation: Generation,
-    /// The changes with an effect that are above `confirmed_generation`, in ascending order.
+    /// The changes with an effect that are above `confirmed_generation` or that a lost object lacks, in ascending order.
     pub pending_changes: Vec<GenerationChange>,
     pub seal_state: SealState,
     pub size: u64,

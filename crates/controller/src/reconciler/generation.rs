@@ -157,7 +157,16 @@ impl Reconciler {
             }
         }
         if finishes_seal || generation > record.confirmed_generation {
-            step.changes.push(FileChange::ConfirmGeneration { generation, totals });
+            let is_partial = record.can_omit_lost_objects()
+                && self
+                    .objects
+                    .values()
+                    .any(|tracker| tracker.configure.get_committed_generation() < generation);
+            step.changes.push(if is_partial {
+                FileChange::ConfirmPartialGeneration(generation)
+            } else {
+                FileChange::ConfirmGeneration { generation, totals }
+            });
         }
     }
 

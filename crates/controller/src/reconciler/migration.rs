@@ -213,6 +213,12 @@ impl Reconciler {
             copies.filter(|(id, copy)| copy.progress.is_ready && unmirrored.contains(id)).count();
         if record.is_copying_shards() {
             // The mirror phase costs inline writes another copy, so it waits for the shards.
+        } else if record
+            .objects
+            .iter()
+            .any(|object| object.write_set.is_read_only() && object.list_destinations().next().is_some())
+        {
+            // A mirror or swap epoch would take writes with too few copies. The failover abandons that destination.
         } else if !step.is_due(step.controller.locks.get_generation_hold_end(step.file)) {
             // A swap would make a slow client start its calls again.
         } else if unmirrored.is_empty() && record.objects.iter().all(is_ready_to_swap) {

@@ -53,7 +53,7 @@ const LATE_DISCOVERY_TICKS: u64 = 5;
 /// A server gets replicas back after it has sent regular heartbeats for this long.
 const STABLE_TICKS: u64 = 10;
 const STALL_TICKS: u64 = 5;
-/// Applies to disks that stall together, as behind one controller, while at least half of the disks work.
+/// Applies to disks that stall together, as behind one controller, on one server or in at most half of all disks.
 const SHARED_STALL_TICKS: u64 = 15;
 /// Stalls within this time of each other count as simultaneous.
 const STALL_MEMORY_TICKS: u64 = 30;
@@ -105,7 +105,7 @@ pub struct Target {
     is_stalled_alone: bool,
     /// The tick since which the target has been unavailable.
     outage_tick: Option<u64>,
-    /// The length of the same outage under earlier leaders.
+    /// The length of the same outage under earlier leaders and registrations.
     earlier_outage_ticks: u64,
     /// The referenced replicas that remain, while the target is drained or repaired.
     evacuation_count: Option<u64>,
@@ -171,7 +171,12 @@ impl ClusterMap {
                 self.servers.get(&record.server).map(|server| server.record.registration);
             match self.targets.get_mut(&id) {
                 Some(target) if registration == known_registration => target.record = record,
-                _ => drop(self.targets.insert(id, Target::new(record))),
+                Some(target) => {
+                    let earlier_outage_ticks =
+                        target.count_outage_ticks(self.tick).unwrap_or(target.earlier_outage_ticks);
+                    *target = Target { earlier_outage_ticks, ..Target::new(record) };
+                }
+                None => drop(self.targets.insert(id, Target::new(record))),
             }
         }
         for (id, record) in servers {
@@ -338,7 +343,7 @@ impl ClusterMap {
     }
 
     fn detect_stalled_disks(&mut self) -> bool {
-        let (mut stalled_count, mut used_stalled_count) = (0, 0);
+        let (mut stalled_count, mut used_stalled_count, mut stalled_servers) = (0, 0, BTreeSet::new());
         for target in self.targets.values_mut() {
             if target.health == DiskHealth::Stalled
                 && target.is_reachable(&self.servers[&target.record.server])
@@ -350,11 +355,15 @@ impl ClusterMap {
             }
             let is_recent = target.last_stall_tick.is_some_and(|tick| self.tick - tick < STALL_MEMORY_TICKS);
             stalled_count += usize::from(is_recent);
+            stalled_servers.extend(is_recent.then_some(target.record.server));
             // A disk that is out of use and still stalls is no sign of overload.
             used_stalled_count += usize::from(is_recent && !target.is_stalled_alone);
         }
-        let is_minority =
-            2 * stalled_count <= self.targets.keys().filter(|&&id| self.is_reachable(id)).count();
+        let mut reachable = self.targets.keys().filter(|&&id| self.is_reachable(id));
+        // The disks of one server are one fault, however many they are.
+        let is_minority = 2 * stalled_count <= reachable.clone().count()
+            || (stalled_servers.len() == 1
+                && reachable.any(|&id| !stalled_servers.contains(&self.get_server_id(id))));
         let is_rare =
             if is_minority { used_stalled_count } else { stalled_count } <= (self.targets.len() / 10).max(1);
         let mut has_changed = false;

@@ -1,4 +1,4 @@
-//! Times the outage of each target, across changes of the leader.
+//! Times the outage of each target, across changes of the leader and restarts of its server.
 
 use std::time::Duration;
 
@@ -9,9 +9,11 @@ use super::{ClusterMap, STABLE_TICKS, TICK_INTERVAL, Target, count_ticks};
 
 /// An outage is recorded in this many steps of the grace period, and a new leader loses less than one.
 const RECORDED_STEP_COUNT: u64 = 100;
+/// A server that fails again within this time continues its outage, so that a crash loop ends in a rebuild.
+const RECOVERY_TICKS: u64 = 300;
 
 impl Target {
-    fn count_outage_ticks(&self, tick: u64) -> Option<u64> {
+    pub(super) fn count_outage_ticks(&self, tick: u64) -> Option<u64> {
         self.outage_tick.map(|start| (tick - start).saturating_add(self.earlier_outage_ticks))
     }
 }
@@ -24,7 +26,9 @@ impl ClusterMap {
             let is_available =
                 target.is_reachable(server) && !target.is_stalled_alone && !target.speed.is_slow;
             // A new leader takes every target for available until it has heard otherwise.
-            if is_available && server.heartbeat_count > 0 && target.health == DiskHealth::Healthy {
+            let has_recovered =
+                server.heartbeat_count > 0 && tick - server.regular_since_tick >= RECOVERY_TICKS;
+            if is_available && has_recovered && target.health == DiskHealth::Healthy {
                 target.earlier_outage_ticks = 0;
             }
             target.outage_tick = (!is_available).then(|| target.outage_tick.unwrap_or(tick));

@@ -278,3 +278,14 @@ fn a_relayed_heartbeat_extends_the_lease_only_until_the_removal() {
         fixture.advance_ticks(90);
     }
 }
+
+#[test]
+fn a_write_set_with_the_same_members_follows_the_minimum_copy_count() {
+    let (mut fixture, _, backup) = create_object(2);
+    for min_copies in [1, 2, 1] {
+        fixture.min_copies = min_copies;
+        fixture.fail_over(&[backup]);
+        fixture.activate_objects();
+        assert_eq!(fixture.get_object().write_set.is_read_only(), min_copies == 2);
+    }
+}

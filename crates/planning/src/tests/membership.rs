@@ -225,3 +225,16 @@ fn a_link_to_a_server_that_a_new_leader_has_not_heard_does_not_count_as_failed()
     cluster.servers[&server].last_heartbeat_tick = None;
     assert_eq!(cluster.count_failed_links(FIRST), 0);
 }
+
+#[test]
+fn the_stalled_disks_of_one_server_are_unavailable_even_if_they_are_most_disks() {
+    for (server_count, expects_available) in [(3, false), (1, true)] {
+        let mut fixture = Fixture::new(server_count);
+        let mut registration = build_registration(0, 1, 10);
+        registration.disks.extend((10..13).flat_map(|disk| build_registration(disk, 0, 0).disks));
+        fixture.register_server(registration).unwrap();
+        fixture.stalled_targets = (server_count..server_count + 3).map(TargetId).chain([FIRST]).collect();
+        fixture.advance_ticks(25);
+        assert_eq!(fixture.cluster.is_available(FIRST), expects_available);
+    }
+}

@@ -71,3 +71,29 @@ async fn the_release_of_a_damaged_file_waits_for_no_drain_or_migration() {
         assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_time_that_is_set_while_an_object_is_lost_survives_its_return() {
+    let mut fixture =
+        Fixture::create_file(Cluster::start_sized(2, Default::default(), |_, _| {}).await).await;
+    fixture.run_action(ArchiveAction::Archive).await.unwrap();
+    sleep_seconds(5).await;
+    let disks = [0, 1].map(|index| fixture.cluster.disks[index].take_snapshot());
+    for index in 0..2 {
+        fixture.cluster.restart_server(index, stripefs_engine::MemoryStore::new(100 + index as u128)).await;
+    }
+    let expected = stripefs_layout::Timestamp { seconds: 1000, nanoseconds: 0 };
+    let changes =
+        AttributeChanges { modification_time: Some(TimeChange::At(expected)), ..Default::default() };
+    fixture.client.set_attributes(ROOT, fixture.file.get_id(), changes, false).await.unwrap();
+    sleep_seconds(5).await;
+    for (index, disk) in disks.into_iter().enumerate() {
+        fixture.cluster.restart_server(index, disk).await;
+    }
+    sleep_seconds(20).await;
+    // The seal of a restripe asks the objects for their times.
+    let (administration, change) = (fixture.client.get_administration(), StripingChange::default());
+    let id = administration.start_conversion(fixture.file.get_id(), change, Placement::default(), None).await;
+    fixture.wait_for_migration(id.unwrap()).await.unwrap();
+    assert_eq!(fixture.client.stat_path(ROOT, "/file").await.unwrap().modification_time, expected);
+}

@@ -237,3 +237,21 @@ async fn a_server_that_sends_heartbeats_but_answers_no_call_counts_as_down() {
     unblock();
     wait_until("the server is up", async || setup.get_status().await.servers[6].is_up).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_loop_does_not_restart_the_delay_of_a_rebuild() {
+    // A server that stays up between its crashes gets the whole delay each time.
+    for (uptime_seconds, expects_rebuild) in [(1, true), (40, false)] {
+        let mut setup =
+            Setup::start_with(7, |options| options.controller.repair_grace_period = Duration::from_secs(20))
+                .await;
+        let _file = setup.seal_file(setup.create_file(0..6).await).await;
+        for _ in 0..5 {
+            drop(setup.disconnect_server(0));
+            sleep_seconds(8).await;
+            setup.cluster.restart_server(0, setup.cluster.disks[0].recover_from_crash(0)).await;
+            sleep_seconds(uptime_seconds).await;
+        }
+        assert_eq!(setup.count_shard_bytes([6]) > 0, expects_rebuild);
+    }
+}
