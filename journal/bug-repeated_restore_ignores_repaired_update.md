@@ -8,8 +8,11 @@
 
 **Fix.** A file without objects continues in a new branch if a manifest or update of it is unreadable, so nothing queues it.
 
-**What remains.** By the source, a `chmod`, `chown` or new striping of that file between the two restores still records its earlier size.
+**Second fix.** A `chmod`, `chown` or new striping between the two restores still recorded the earlier size, in the new branch. The tier now keeps
+the last update of each earlier branch. A copy's valid length never grows within one history, so a smaller one in an earlier branch shows a
+missed truncate. The repeated restore applies it, and queues the manifest's update. A file that was written in between keeps that content.
 
-**Test.** `a_released_file_with_an_unreadable_update_continues_in_a_new_branch`.
+**Tests.** `a_released_file_with_an_unreadable_update_continues_in_a_new_branch`, and
+`a_repeated_restore_applies_a_repaired_truncate_although_the_mode_has_changed`, which got 2,049 bytes instead of 1,024 without the second fix.
 
-**Cost.** None.
+**Cost.** One small object for each earlier branch of a copy.

@@ -8,8 +8,11 @@
 
 **Fix.** A registration carries each disk's list of restores. The position counts if that list continues the leader's own, and a file references the disk.
 
-The directories of a restore that a repeated one has abandoned are still noticed only once a replica has been allocated. A server that returns from an abandoned restore can have the same label, and must not suspend the cluster.
+That missed the directories of a restore that a repeated one has abandoned, because neither list continues the other. So a restore also
+records the highest epoch that it has seen, and which targets have reported. If one of those later has another cluster's position and a higher
+epoch, that cluster has used it since. A server that returns from an abandoned restore has not reported, and suspends nothing.
 
-**Test.** `a_referenced_disk_that_has_joined_a_later_restore_proves_a_rollback`.
+**Tests.** `a_referenced_disk_that_has_joined_a_later_restore_proves_a_rollback`, and `the_directories_of_another_restore_are_a_rollback`, which
+timed out without the second fix.
 
-**Cost.** The wire format has changed.
+**Cost.** The wire format has changed, and the metadata has one more row.

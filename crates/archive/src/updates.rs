@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stripefs_layout::ArchiveCopyId;
-use stripefs_protocol::archive::{ArchiveError, ManifestUpdate};
+use stripefs_protocol::archive::{ArchiveError, CopyLabel, ManifestUpdate};
 use stripefs_protocol::compute_checksum;
 
 use crate::manifest::{decode_document, encode_document};
@@ -87,24 +87,25 @@ impl Archive {
         Ok(updates)
     }
 
-    /// Also returns the error of an unreadable update.
+    /// Also returns the label of each readable update, and the error of an unreadable one.
     pub async fn open_copy_with_readable_updates(
         &self,
         copy: ArchiveCopyId,
-    ) -> Result<(CopyReader, Option<ArchiveError>)> {
+    ) -> Result<(CopyReader, Vec<CopyLabel>, Option<ArchiveError>)> {
         let mut manifest = self.open_copy(copy).await?.get_manifest().clone();
         let updates = self.list_updates(copy).await?;
         if let Some(update) = updates.values().flatten().cloned().reduce(merge_updates) {
             manifest.apply_update(update);
         }
-        Ok((CopyReader::new(self.clone(), manifest), updates.into_values().find_map(Result::err)))
+        let labels = updates.values().flatten().filter_map(|update| update.label.clone()).collect();
+        Ok((CopyReader::new(self.clone(), manifest), labels, updates.into_values().find_map(Result::err)))
     }
 
     /// Like [`Self::open_copy`], but the manifest describes the file as it is now.
     pub async fn open_updated_copy(&self, copy: ArchiveCopyId) -> Result<CopyReader> {
         match self.open_copy_with_readable_updates(copy).await? {
-            (reader, None) => Ok(reader),
-            (_, Some(error)) => Err(error),
+            (reader, _, None) => Ok(reader),
+            (_, _, Some(error)) => Err(error),
         }
     }
 
@@ -128,8 +129,13 @@ impl Archive {
         let name = compute_checksum(&encode_document("", &merged));
         let directory = format!("{}/{name:08x}", self.get_update_directory(copy));
         self.write_update(&directory, &merged).await?;
-        for old_directory in replaced.into_keys() {
-            if old_directory != directory {
+        let get_branch = |update: &ManifestUpdate| Some(update.label.as_ref()?.generation.get_branch());
+        for (old_directory, earlier) in replaced {
+            // The restore that started the newer branch may not have read it, so a repeated restore needs it.
+            let earlier_branch = earlier.as_ref().ok().and_then(get_branch);
+            if old_directory != directory
+                && (earlier_branch.is_none() || earlier_branch == get_branch(&merged))
+            {
                 self.tier.delete_directory(&old_directory).await?;
             }
         }

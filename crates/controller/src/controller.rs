@@ -256,7 +256,10 @@ impl Controller {
         // A new position makes every disk write its label, so an idle cluster must not cause one.
         let change_signal = (!matches!(
             command,
-            Command::RecordHeartbeats(_) | Command::BeginTimeline(_) | Command::AdvanceTimeline(_)
+            Command::RecordHeartbeats(_)
+                | Command::RecordBackup(_)
+                | Command::BeginTimeline(_)
+                | Command::AdvanceTimeline(_)
         ))
         .then(|| self.verification.change_signal.clone());
         async move {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Payload;
 
-/// The time of a backup's snapshot, in milliseconds since the Unix epoch.
+/// The time of a backup's snapshot, in milliseconds since the Unix epoch, raised above that of the previous backup.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BackupId(pub u64);
 

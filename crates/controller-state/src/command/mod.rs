@@ -85,6 +85,10 @@ pub enum Command {
     /// The server is still opening some targets, so those that it omits count as down instead of lost.
     AdmitPartialServer(lineage::AdmitServer),
     ChangeManifestQueue(manifests::ManifestQueueChange),
+    RecordBackup(stripefs_protocol::backup::BackupId),
+    /// Like `SetTier`, for a location that lacks the existing copies.
+    AbandonCopies(Box<tier::SetTier>),
+    InvalidateAbandonedCopies,
 }
 
 impl Command {
@@ -143,6 +147,9 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
         Command::SetRevocation(request) => revocation::set_revocation(transaction, request),
         Command::ChangeManifestQueue(change) => manifests::apply_change(transaction, change),
         Command::SetTier(command) => tier::set_tier(transaction, *command),
+        Command::RecordBackup(backup) => tier::record_backup(transaction, backup),
+        Command::AbandonCopies(command) => tier::abandon_copies(transaction, *command),
+        Command::InvalidateAbandonedCopies => tier::invalidate_abandoned_copies(transaction),
         Command::ForgetMigrations(keys) => migration::queue::forget_migrations(transaction, &keys),
     };
     let reply = match result {

@@ -1,13 +1,19 @@
-//! Configures the archive tier, and queues its copies for deletion.
+//! Configures the archive tier, orders the backups, and queues copies for deletion.
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::Transaction;
 use stripefs_layout::ArchiveCopyId;
+use stripefs_protocol::backup::BackupId;
 
 use crate::UpdateError;
 use crate::error::check_condition;
+use crate::record::FileUpdate;
 use crate::record::archive::{ArchiveCounters, TierRecord};
-use crate::record::tables::{ARCHIVE_COPIES, LAST_RETAINED_COPY, RETIRED_COPIES, TIER};
+use crate::record::tables::{
+    ABANDONED_COPIES, ARCHIVE_COPIES, FILES, LAST_BACKUP, LAST_RETAINED_COPY, RETIRED_COPIES, TIER,
+};
+
+const INVALIDATION_BATCH_SIZE: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetTier {
@@ -22,6 +28,41 @@ pub fn set_tier(transaction: &mut dyn Transaction, command: SetTier) -> Result<(
     let has_copies = !ARCHIVE_COPIES.scan_rows(transaction, &(), None, 1)?.is_empty();
     check_condition(!(has_copies && command.requires_no_copies), "the tier has its first copy")?;
     TIER.put_row(transaction, &(), &command.record);
+    Ok(())
+}
+
+pub fn abandon_copies(transaction: &mut dyn Transaction, command: SetTier) -> Result<(), UpdateError> {
+    set_tier(transaction, command)?;
+    let last_copy = ArchiveCounters::load(transaction)?.last_copy;
+    ABANDONED_COPIES.put_row(transaction, &(), &(ArchiveCopyId::default(), last_copy));
+    invalidate_abandoned_copies(transaction)
+}
+
+/// Makes one batch dirty, as a failed verification would. A copy that backs its file stays as it is, for its return.
+pub fn invalidate_abandoned_copies(transaction: &mut dyn Transaction) -> Result<(), UpdateError> {
+    let Some((cursor, last_copy)) = ABANDONED_COPIES.get_row(transaction, &())? else { return Ok(()) };
+    let mut rows = ARCHIVE_COPIES.scan_rows(transaction, &(), Some(&cursor), INVALIDATION_BATCH_SIZE)?;
+    rows.retain(|(copy, _)| *copy <= last_copy);
+    match rows.last() {
+        Some((copy, _)) => ABANDONED_COPIES.put_row(transaction, &(), &(*copy, last_copy)),
+        None => ABANDONED_COPIES.delete_row(transaction, &()),
+    }
+    for (copy, file) in rows {
+        if FILES.get_row(transaction, &file)?.is_none_or(|record| record.get_backing_copy().is_some()) {
+            continue;
+        }
+        let mut update = FileUpdate::load(transaction, file)?;
+        if let Some(stored) = update.record.archive.stored.as_mut().filter(|stored| stored.copy.id == copy) {
+            stored.is_dirty = true;
+            update.store_record()?;
+        }
+    }
+    Ok(())
+}
+
+pub fn record_backup(transaction: &mut dyn Transaction, backup: BackupId) -> Result<(), UpdateError> {
+    let last_backup = LAST_BACKUP.get_row(transaction, &())?.unwrap_or_default();
+    LAST_BACKUP.put_row(transaction, &(), &backup.max(last_backup));
     Ok(())
 }
 

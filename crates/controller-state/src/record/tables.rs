@@ -83,6 +83,12 @@ pub const RESTORED_BACKUPS: Table<(), Vec<stripefs_protocol::backup::BackupId>> 
 pub const RESTORE_ANCESTRY: Table<(), stripefs_protocol::inventory::RestoreAncestry> = Table::new(197);
 /// For a damaged file whose size a restore has raised to include a lost byte, the size before and after that.
 pub const PROVEN_SIZES: Table<FileId, (u64, u64)> = Table::new(198);
+/// Of the last restore: the highest epoch that it has seen, and the first target ID after those that reported to it.
+pub const RESTORE_BOUNDS: Table<(), (Epoch, TargetId)> = Table::new(210);
+/// Orders the backups, whatever the wall clock does.
+pub const LAST_BACKUP: Table<(), stripefs_protocol::backup::BackupId> = Table::new(211);
+/// The copies after the first ID, up to the second, were abandoned with their tier and may still be clean.
+pub const ABANDONED_COPIES: Table<(), (ArchiveCopyId, ArchiveCopyId)> = Table::new(212);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {

@@ -7,14 +7,44 @@ use std::borrow::Cow;
 
 use stripefs_consensus::StoreError;
 use stripefs_layout::ObjectId;
+use stripefs_protocol::archive::CopyLabel;
 use stripefs_protocol::inventory::{FileLabel, InventoryContent};
 
 use super::objects::find_objects;
-use super::{FileEvidence, MIN_SKIPPED_ID_COUNT, RestoredDisks};
+use super::{FileEvidence, FoundCopy, MIN_SKIPPED_ID_COUNT, RestoredDisks};
 use crate::record::{FileOwner, FileRecord, LayoutSummary};
 
+/// Returns the label of a truncate since `backup` that the newest label lacks, because the restore that started its
+/// branch could not read that update. Within one history, the valid length of a copy never grows.
+pub(super) fn find_missed_truncate<'a>(copy: &'a FoundCopy, backup: &FileRecord) -> Option<&'a CopyLabel> {
+    let (newest, copy_size) = (copy.label.as_ref()?, copy.manifest.as_ref()?.0.size);
+    let is_whole = (newest.size, newest.valid_length) == (copy_size, copy_size);
+    let missed = copy.update_labels.iter().filter(|label| {
+        label.generation > backup.generation
+            && label.generation.get_branch() < newest.generation.get_branch()
+            && (label.valid_length < newest.valid_length || (is_whole && label.size != copy_size))
+    });
+    missed.max_by_key(|label| label.generation)
+}
+
+/// Returns `evidence` with each missed truncate applied before the changes of the later branch.
+fn apply_missed_truncates(evidence: &FileEvidence, backup: &FileRecord) -> FileEvidence {
+    let mut evidence = evidence.clone();
+    for copy in &mut evidence.copies {
+        if let Some(missed) = find_missed_truncate(copy, backup).cloned()
+            && let (Some(label), Some((archived, _))) = (&mut copy.label, &copy.manifest)
+        {
+            if (label.size, label.valid_length) == (archived.size, archived.size) {
+                (label.size, label.modification_time) = (missed.size, missed.modification_time);
+            }
+            label.valid_length = missed.valid_length;
+        }
+    }
+    evidence
+}
+
 /// Returns `evidence` without the labels and manifests that were written in `branch`.
-fn omit_branch(evidence: &FileEvidence, branch: u64) -> FileEvidence {
+fn omit_branch(evidence: &FileEvidence, branch: u64, backup: &FileRecord) -> FileEvidence {
     let mut evidence = evidence.clone();
     for (_, entry) in &mut evidence.replicas {
         if let InventoryContent::Object(inventory) = &mut entry.content
@@ -24,8 +54,9 @@ fn omit_branch(evidence: &FileEvidence, branch: u64) -> FileEvidence {
         }
     }
     for copy in &mut evidence.copies {
-        if copy.label.take_if(|label| label.generation.get_branch() == branch).is_some() {
-            copy.manifest = None;
+        if copy.get_generation().is_some_and(|generation| generation.get_branch() == branch) {
+            copy.label = find_missed_truncate(copy, backup).cloned();
+            copy.manifest.take_if(|_| copy.label.is_none());
         }
     }
     evidence
@@ -50,7 +81,7 @@ pub(super) fn select_branch<'a>(
     if branch <= backup.generation.get_branch() {
         return Ok((Cow::Borrowed(evidence), false));
     }
-    let earlier = omit_branch(evidence, branch);
+    let earlier = omit_branch(evidence, branch, backup);
     let original = earlier.find_later_label(backup)?;
     let original = original.unwrap_or_else(|| LayoutSummary::new(backup, FileOwner::default(), 0));
     let continued =
@@ -77,5 +108,5 @@ pub(super) fn select_branch<'a>(
     let has_missed_object = earlier
         .list_object_replicas()
         .any(|(_, _, found)| !found.label.content.is_empty() && !is_continued(found.object));
-    Ok((Cow::Borrowed(evidence), has_missed_object || loss.can_hide_objects))
+    Ok((Cow::Owned(apply_missed_truncates(evidence, backup)), has_missed_object || loss.can_hide_objects))
 }

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use stripefs_layout::Timestamp;
+use stripefs_protocol::archive::CopyLabel;
 
 use super::{FileEvidence, FoundCopy};
 use crate::record::archive::StoredCopy;
@@ -34,6 +35,10 @@ impl<'a> NewestCopy<'a> {
             order => order,
         };
         Some(Self { found, stored, order })
+    }
+
+    pub fn get_label(&self) -> Option<&'a CopyLabel> {
+        self.found.label.as_ref()
     }
 
     pub fn get_modification_time(&self) -> Option<Timestamp> {

@@ -19,6 +19,8 @@ pub struct FoundCopy {
     /// `None` if it is unreadable, so that only a record can describe the copy.
     pub manifest: Option<(ArchiveCopy, FileDescription)>,
     pub label: Option<CopyLabel>,
+    /// The labels of all readable updates, which include the last one of each earlier branch.
+    pub update_labels: Vec<CopyLabel>,
     /// `manifest` and `label` may lack later changes.
     pub has_unreadable_update: bool,
     /// Without holes, according to `manifest`, up to the valid length in `label`.

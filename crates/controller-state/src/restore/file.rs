@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use stripefs_consensus::{StoreError, Transaction};
 use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE, Timestamp};
 
-use super::branches::select_branch;
+use super::branches::{find_missed_truncate, select_branch};
 use super::copies::NewestCopy;
 use super::loss::DiskLoss;
 use super::objects::{FoundObject, add_objects, add_shards, find_objects};
@@ -15,7 +15,7 @@ use crate::command::retirement::forget_replicas;
 use crate::migration::abort::abort_all_migrations;
 use crate::migration::backing::register_fill;
 use crate::migration::queue::enqueue_migration;
-use crate::record::tables::{PENDING_MANIFESTS, PROVEN_SIZES};
+use crate::record::tables::{MANIFEST_CHANGE_COUNT, PENDING_MANIFESTS, PROVEN_SIZES};
 use crate::record::{
     ComponentObjects, FileOwner, FileRecord, FileUpdate, LayoutSummary, ObjectRecord, SealState,
 };
@@ -129,10 +129,13 @@ fn rebuild_record(
 ) -> Result<FileOutcome, StoreError> {
     let backup = std::mem::replace(&mut update.record, summary.record);
     let record = &mut update.record;
-    let loss = &disks.assess_loss(record, &backup);
+    let mut loss = disks.assess_loss(record, &backup);
     let mut objects = find_objects(&summary.components, evidence);
-    drop_unused_source(record, &mut objects, evidence, loss);
+    drop_unused_source(record, &mut objects, evidence, &loss);
     let has_replicas = objects.iter().any(|object| !object.replicas.is_empty());
+    // Without the tier, nothing distinguishes a release from a deletion.
+    loss.can_hide_objects |= disks.is_tier_lost && !has_replicas;
+    let loss = &loss;
     let lacks_objects = objects.iter().any(|object| object.is_missing(loss) || object.lacks_versions());
     let lacks_member = |object: &&FoundObject| object.list_absent_members(evidence).next().is_some();
     // A lost disk explains an absent member, but so does a release while the found member's server was down.
@@ -229,6 +232,7 @@ pub fn restore_file(
         && !has_diverged
         && matches_tier(&backup, copy.as_ref(), evidence)
         && matches_targets(&backup, evidence);
+    let copy_label = copy.as_ref().and_then(NewestCopy::get_label);
     let mut outcome = if is_unchanged {
         update.record.archive.stored = copy.map(|copy| copy.stored);
         FileOutcome::Unchanged
@@ -241,6 +245,14 @@ pub fn restore_file(
         update.delete_proven_size()?;
         rebuild_record(&mut update, summary, evidence, disks)?
     };
+    // Versions without the manifest queue wrote no labels, and changed a copy count within one generation.
+    if let Some(label) = copy_label
+        && [backup.generation, update.record.generation] == [label.generation; 2]
+        && update.record.is_released()
+        && MANIFEST_CHANGE_COUNT.get_row(update.transaction, &())?.is_none()
+    {
+        update.record.set_striping(label.striping.clone());
+    }
     if *has_diverged && outcome == FileOutcome::Rebuilt {
         outcome = FileOutcome::Outdated;
     }
@@ -254,6 +266,10 @@ pub fn restore_file(
         if is_doubtful {
             // The label of this branch would hide the original history from a repeated restore.
             PENDING_MANIFESTS.delete_row(update.transaction, &file);
+        } else if all_evidence.copies.iter().any(|copy| find_missed_truncate(copy, &backup).is_some()) {
+            // `tier extract` reads only the newest label.
+            let pending = PENDING_MANIFESTS.get_row(update.transaction, &file)?.unwrap_or_default();
+            PENDING_MANIFESTS.put_row(update.transaction, &file, &pending);
         }
         let last = all_evidence.find_last_generation().max(backup.generation);
         let skipped = Generation(last.0.saturating_add(SKIPPED_GENERATION_COUNT));

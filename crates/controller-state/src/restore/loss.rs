@@ -28,7 +28,7 @@ pub struct RestoredDisks {
     /// They include the placeholder target of each earlier restore.
     pub(super) earlier_placeholders: BTreeSet<TargetId>,
     /// Holds whatever no disk has. It and its server exist only if a record names it.
-    pub(super) placeholder_target: TargetId,
+    pub placeholder_target: TargetId,
     pub(super) placeholder_server: ServerId,
 }
 

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use stripefs_consensus::{MemoryView, StateMachine, StoreError, Transaction};
 use stripefs_layout::*;
 use stripefs_protocol::VersionSet;
-use stripefs_protocol::archive::{ArchiveCopy, FileDescription};
+use stripefs_protocol::archive::{ArchiveCopy, CopyLabel, FileDescription};
 use stripefs_protocol::history::CommittedPrefix;
 use stripefs_protocol::inventory::{
     InventoryContent, InventoryEntry, MembershipSummary, ObjectInventory, RestoreHints, ServerContent,
@@ -79,6 +79,7 @@ fn restore_replicas(
         id: COPY.id,
         data_bytes: COPY.size,
         label: None,
+        update_labels: Vec::new(),
         has_unreadable_update: false,
         manifest: Some((COPY, FileDescription::default())),
     };
@@ -100,8 +101,14 @@ fn restore_replicas(
 fn a_released_file_with_an_unreadable_update_continues_in_a_new_branch() {
     for has_unreadable_update in [false, true] {
         let manifest = Some((COPY, FileDescription::default()));
-        let copy =
-            FoundCopy { id: COPY.id, data_bytes: COPY.size, label: None, has_unreadable_update, manifest };
+        let copy = FoundCopy {
+            id: COPY.id,
+            data_bytes: COPY.size,
+            label: None,
+            update_labels: Vec::new(),
+            has_unreadable_update,
+            manifest,
+        };
         let evidence = FileEvidence { replicas: Vec::new(), copies: vec![copy] };
         let mut view = MemoryView::default();
         view.apply_command(&Restorer(evidence, RestoredDisks::default(), OnceLock::new()), &[]).unwrap();
@@ -200,6 +207,31 @@ fn a_copy_that_the_restore_has_not_seen_is_never_collected() {
         HighestIds::default().raise_counters(transaction, 1000).unwrap();
         crate::command::tier::retire_copies(transaction, &[COPY.id]).unwrap();
         assert_eq!(RETIRED_COPIES.get_row(transaction, &COPY.id), Ok(None));
+    });
+}
+
+#[test]
+fn a_label_of_the_same_generation_is_newer_than_a_backup_without_the_manifest_queue() {
+    run_transaction(|transaction| {
+        let (now, disks) = (Timestamp::default(), RestoredDisks::default());
+        let copy = FoundCopy {
+            id: COPY.id,
+            data_bytes: COPY.size,
+            label: None,
+            update_labels: Vec::new(),
+            has_unreadable_update: false,
+            manifest: Some((COPY, FileDescription::default())),
+        };
+        let mut evidence = FileEvidence { replicas: Vec::new(), copies: vec![copy] };
+        crate::create_file(transaction, FILE, &Striping::default(), now).unwrap();
+        let mut update = crate::record::FileUpdate::load(transaction, FILE).unwrap();
+        copies::NewestCopy::find_copy(&update.record, &evidence).unwrap().release_record(&mut update.record);
+        let striping = Striping { copy_count: 3, ..Striping::default() };
+        evidence.copies[0].label = Some(CopyLabel { striping, ..update.record.build_copy_label(false) });
+        update.store_record().unwrap();
+
+        restore_file(transaction, FILE, &evidence, &disks, now).unwrap();
+        assert_eq!(FILES.get_row(transaction, &FILE).unwrap().unwrap().get_copy_count(), 3);
     });
 }
 

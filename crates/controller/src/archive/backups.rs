@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stripefs_controller_state::command::Command;
 use stripefs_protocol::Call;
 use stripefs_protocol::backup::{AccessBackups, BackupAction, BackupId, FindNewestBackup};
 use stripefs_protocol::metadata::MetadataError;
@@ -53,6 +54,11 @@ impl Controller {
             TIER_CALL_TIMEOUT,
         );
         reply.await.map_err(|error| MetadataError::Unavailable(error.to_string()))
+    }
+
+    /// Gives all later backups higher IDs than `backup`.
+    pub async fn record_backup(&self, backup: BackupId) -> Result<(), MetadataError> {
+        self.propose_command(&Command::RecordBackup(backup)).await
     }
 
     pub async fn store_backup(&self, action: BackupAction) -> Result<(), MetadataError> {

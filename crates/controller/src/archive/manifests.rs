@@ -24,6 +24,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 pub async fn update_queued_manifests(controller: Arc<Controller>) {
     let runtime = &controller.runtime;
     loop {
+        log_failure("invalidate abandoned copies", controller.invalidate_abandoned_copies().await);
         log_failure("update manifests", controller.process_manifest_queue().await);
         _ = runtime.run_with_timeout(RETRY_DELAY, controller.manifest_queue_change.notified()).await;
     }

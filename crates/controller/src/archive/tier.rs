@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::tier::SetTier;
 use stripefs_controller_state::record::archive::TierRecord;
-use stripefs_controller_state::record::tables::{ARCHIVE_COPIES, TIER};
+use stripefs_controller_state::record::tables::{ABANDONED_COPIES, ARCHIVE_COPIES, TIER};
 use stripefs_protocol::archive::{ArchiveId, ProbeTier, TierConfiguration, TierLocation};
 use stripefs_protocol::metadata::{ConfigureTier, MetadataError};
 use stripefs_rpc::{CallError, Lane};
@@ -83,11 +83,19 @@ impl Controller {
         let requires_no_copies = writes_marker && !abandons_copies;
         let record = TierRecord { configuration, is_default };
         let command = SetTier { record: record.clone(), requires_no_copies };
-        self.propose_command(&Command::SetTier(Box::new(command))).await?;
+        let create_command = if abandons_copies { Command::AbandonCopies } else { Command::SetTier };
+        self.propose_command(&create_command(Box::new(command))).await?;
         // Concurrent changes commit in the order of their revisions, but may arrive here in another.
         let mut cached = self.tier.lock();
         if cached.as_ref().is_none_or(|cached| cached.configuration.revision < revision) {
             *cached = Some(record);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn invalidate_abandoned_copies(&self) -> Result<(), MetadataError> {
+        while self.read_state(|view, _| ABANDONED_COPIES.get_row(view, &()))?.is_some() {
+            self.propose_command(&Command::InvalidateAbandonedCopies).await?;
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::lineage::AdmitServer;
 use stripefs_controller_state::command::membership::Register;
 use stripefs_controller_state::command::timeline::Witness;
-use stripefs_controller_state::record::tables::{RESTORE_ANCESTRY, TargetCounts};
+use stripefs_controller_state::record::tables::{RESTORE_ANCESTRY, RESTORE_BOUNDS, TargetCounts};
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_protocol::metadata::{
     DiskEvidence, DiskIdentity, JoinCluster, MetadataError, RegisterServer, Registration, TargetRegistration,
@@ -56,6 +56,13 @@ impl Controller {
     ) -> Result<bool, MetadataError> {
         let Some((TargetRegistration { target, .. }, _)) = self.find_disk(identity) else { return Ok(false) };
         self.read_state(|view, _| {
+            // Another cluster has used the disk since it reported to the restore of this state.
+            if let Some((last_epoch, first_new_target)) = RESTORE_BOUNDS.get_row(view, &())?
+                && target < first_new_target
+                && disk.metadata.last_epoch > last_epoch
+            {
+                return Ok(true);
+            }
             Ok(disk.ancestry.descends_from(&RESTORE_ANCESTRY.get_row(view, &())?.unwrap_or_default())
                 && TargetCounts::load(view, target)?.referenced_replica_count > 0)
         })

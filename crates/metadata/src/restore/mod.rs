@@ -18,7 +18,8 @@ use parking_lot::Mutex;
 use stripefs_consensus::{StateBuilder, StoreError, Transaction, View, decode_row_page};
 use stripefs_controller_state::record::archive::{ArchiveCounters, TierRecord};
 use stripefs_controller_state::record::tables::{
-    ARCHIVE_COPIES, Counters, FILES, RESTORE_ANCESTRY, RESTORED_BACKUPS, RETIRED_COPIES, REVOKED_NAMES, TIER,
+    ARCHIVE_COPIES, Counters, FILES, LAST_BACKUP, RESTORE_ANCESTRY, RESTORE_BOUNDS, RESTORED_BACKUPS,
+    RETIRED_COPIES, REVOKED_NAMES, TIER,
 };
 pub use stripefs_controller_state::restore::{AbsentServers, FileOutcome, FoundCopy};
 use stripefs_controller_state::restore::{
@@ -141,6 +142,7 @@ impl Restore {
             let mut backups = RESTORED_BACKUPS.get_row(transaction, &())?.unwrap_or_default();
             backups.push(backup);
             RESTORED_BACKUPS.put_row(transaction, &(), &backups);
+            LAST_BACKUP.put_row(transaction, &(), &backup);
             Ok(())
         })
     }
@@ -221,6 +223,8 @@ impl Restore {
             disks.is_tier_lost = self.is_tier_lost;
             add_revocations(transaction, &settings)?;
             let restorer = FileRestorer::new(transaction, disks, now)?;
+            let last_epoch = highest_ids.epoch.max(Counters::load(transaction)?.last_epoch);
+            RESTORE_BOUNDS.put_row(transaction, &(), &(last_epoch, restorer.disks.placeholder_target));
             let skipped_count = highest_ids.raise_counters(transaction, skipped_count)?;
             extend_ancestry(transaction)?;
             update_counters(transaction, |counters| {

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use stripefs_consensus::{RowPage, View, decode_value, encode_value, read_row_page};
 use stripefs_controller_state::record::archive::TierRecord;
-use stripefs_controller_state::record::tables::{RESTORED_BACKUPS, TIER};
+use stripefs_controller_state::record::tables::{LAST_BACKUP, RESTORED_BACKUPS, TIER};
 use stripefs_flow::Backoff;
 use stripefs_layout::BootTime;
 use stripefs_protocol::Payload;
@@ -58,11 +58,13 @@ impl Leader {
             .unwrap_or_default()
     }
 
-    fn get_snapshot(&self, backup: Option<BackupId>) -> Result<(BackupId, Arc<dyn View>), MetadataError> {
+    fn get_snapshot(&self, backup: Option<BackupId>) -> Result<(BackupId, Arc<dyn View>)> {
+        let last_recorded = LAST_BACKUP.get_row(&*self.store.get_view(), &())?;
         let (mut snapshots, expiry) =
             (self.snapshots.0.lock(), self.runtime.get_boot_time() + SNAPSHOT_TIMEOUT);
         let backup = backup.unwrap_or_else(|| {
-            let first_unused = snapshots.last_key_value().map_or(0, |(last, _)| last.0 + 1);
+            let last_backup = snapshots.keys().next_back().copied().max(last_recorded);
+            let first_unused = last_backup.map_or(0, |last| last.0.saturating_add(1));
             let backup = BackupId(first_unused.max(self.get_unix_time().as_millis() as u64));
             if snapshots.len() >= MAX_SNAPSHOT_COUNT {
                 let first_expiry = snapshots.values().map(|(_, expiry)| *expiry).min();
@@ -82,6 +84,9 @@ impl Leader {
 
     pub async fn read_backup_part(&self, request: ReadBackupPart) -> Result<BackupPart> {
         let (backup, view) = self.get_snapshot(request.backup)?;
+        if request.backup.is_none() {
+            self.controller.record_backup(backup).await?;
+        }
         let metadata_addresses =
             self.store.list_replicas().into_iter().map(|replica| replica.address).collect();
         let read_part = move || -> Result<_> {
@@ -123,6 +128,8 @@ impl Leader {
             return Ok(schedule.interval - age);
         }
         self.confirm_term().await?;
+        // An earlier version, or the cluster before a restore, may have written it.
+        self.controller.record_backup(newest).await?;
         let store = |action| self.store_backup_with_retries(action, schedule.interval);
         let backup =
             copy_backup(schedule.cluster_id.clone(), |request| self.read_backup_part(request), store).await?;

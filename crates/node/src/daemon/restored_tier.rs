@@ -29,7 +29,7 @@ async fn describe_copy(
     id: ArchiveCopyId,
 ) -> Result<Option<(Option<FileId>, FoundCopy)>> {
     let error = match archive.open_copy_with_readable_updates(id).await {
-        Ok((reader, update_error)) => {
+        Ok((reader, update_labels, update_error)) => {
             let Manifest { copy, description, label, chunks } = reader.get_manifest().clone();
             let run_bytes = chunks.iter().map(|run| {
                 let chunk_bytes = run.table.map_or(copy.chunk_size, |table| table.data_length);
@@ -50,6 +50,7 @@ async fn describe_copy(
                 id,
                 manifest: Some((copy, description)),
                 label,
+                update_labels,
                 has_unreadable_update: update_error.is_some(),
                 data_bytes,
             };
@@ -68,7 +69,14 @@ async fn describe_copy(
     }
     Ok(Some((
         file,
-        FoundCopy { id, manifest: None, label: None, has_unreadable_update: false, data_bytes: 0 },
+        FoundCopy {
+            id,
+            manifest: None,
+            label: None,
+            update_labels: Vec::new(),
+            has_unreadable_update: false,
+            data_bytes: 0,
+        },
     )))
 }
 

@@ -222,6 +222,11 @@ fn reads_wait_for_an_unmounted_directory() {
     });
     cluster.run_command("restore mnt/0/file");
     cluster.run_command(&format!("tier configure --abandon-copies {}", tier.display()));
+    assert_contains(&cluster.run_command("archive-state mnt/0/file"), "dirty");
+    cluster.run_failing_command("release mnt/0/file");
+    cluster.run_command("archive mnt/0/file");
+    // This location has the marker, and lacks the new copy.
+    cluster.run_command(&format!("tier configure {}", moved_tier.display()));
     assert_contains(&cluster.run_failing_command("release mnt/0/file"), "manifest is missing");
 }
 

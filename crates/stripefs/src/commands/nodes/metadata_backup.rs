@@ -200,7 +200,7 @@ impl RestoreArguments {
         let losses = restore_metadata(&configuration, options, report_file).await?;
         if losses.has_unread_copies {
             print_diagnostic(
-                "stripefs: not all archive copies were read; a file that was released to one is listed as deleted, or lacks changes",
+                "stripefs: not all archive copies were read; a file that was released to one is listed as damaged or deleted, or lacks changes",
             );
         }
         if losses.is_backup_abandoned {

@@ -153,6 +153,75 @@ fn a_corrupt_update_fails_the_extraction_and_is_reported_by_the_restore() {
 }
 
 #[test]
+fn a_repeated_restore_applies_a_repaired_truncate_although_the_mode_has_changed() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    let names = ["released", "read", "repaired"];
+    names.into_iter().for_each(|name| model.create_file(cluster, name, "-c 1", 2 * KIB));
+    cluster.run_command("metadata backup backups");
+    cluster.release_files("mnt/0");
+    cluster.wait_for_deletions();
+    let wait_for_update = |name, field: &str| {
+        let mut found = None;
+        wait_until("the manifest has the change", || {
+            let entries = fs::read_dir(get_update_directory(cluster, name)).into_iter().flatten().flatten();
+            found = entries.map(|entry| entry.path().join("update")).find_map(|path| {
+                Some((fs::read_to_string(&path).ok().filter(|text| text.contains(field))?, path))
+            });
+            found.is_some()
+        });
+        found.unwrap()
+    };
+    names.into_iter().for_each(|name| model.set_length(cluster, name, KIB));
+    let updates = names.map(|name| wait_for_update(name, "\"valid_length\":1024"));
+    cluster.prepare_restore([]);
+    // A later update may have replaced each of these before the nodes were killed.
+    let entries =
+        updates.iter().flat_map(|(_, path)| fs::read_dir(path.ancestors().nth(2).unwrap()).unwrap());
+    let paths = entries.map(|entry| entry.unwrap().path().join("update"));
+    let updates = Vec::from_iter(paths.filter_map(|path| Some((fs::read(&path).ok()?, path))));
+    updates.iter().for_each(|(_, path)| fs::write(path, "corrupt").unwrap());
+    cluster.restore_metadata("backups", 0..2, 3);
+
+    let repaired_directory = get_update_directory(cluster, "repaired");
+    let (early, late): (Vec<_>, Vec<_>) =
+        updates.into_iter().partition(|(_, path)| path.starts_with(&repaired_directory));
+    early.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+    for name in names {
+        fs::set_permissions(cluster.get_path(0, name), fs::Permissions::from_mode(0o700)).unwrap();
+        wait_for_update(name, &format!("\"mode\":{}", 0o700));
+    }
+    assert!(fs::read(cluster.get_path(0, "read")).unwrap().len() > KIB);
+    cluster.prepare_restore([]);
+    late.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+    let report = cluster.restore_metadata("backups", 0..2, 0);
+    // A read would give the files objects, which store their labels instead.
+    let list_copies = format!("tier list --json {}", cluster.get_tier_directory().display());
+    wait_until("the manifests have the truncates again", || {
+        let output = cluster.build_command(&list_copies).output().unwrap();
+        String::from_utf8_lossy(&output.stdout).matches("\"size\":1024").count() == names.len()
+    });
+    model.verify_files(cluster, &report);
+}
+
+#[test]
+fn a_backup_follows_those_from_before_a_step_back_of_the_clock() {
+    const FUTURE_TIME: u64 = 9_000_000_000_000;
+    let cluster = &TestCluster::start(2, 0);
+    let tier = cluster.get_tier_directory();
+    wait_until("the tier has a backup", || !list_backups(&tier).is_empty());
+    cluster.stop().unwrap();
+    let backup = list_backups(&tier).pop().unwrap();
+    let future_backup = backup.with_file_name(format!("metadata-backup-{FUTURE_TIME}"));
+    fs::rename(backup, &future_backup).unwrap();
+    cluster.start().unwrap();
+    wait_until("the periodic backup is the newest", || list_backups(&tier).last() > Some(&future_backup));
+    let periodic_backup = list_backups(&tier).pop().unwrap();
+    cluster.run_command("metadata backup backups");
+    let last_backup = list_backups(&cluster.get_directory().join("backups")).remove(0);
+    assert!(last_backup.file_name() > periodic_backup.file_name());
+}
+
+#[test]
 fn a_file_stays_empty_after_its_restripe_and_a_changed_one_loses_its_set_id_bits() {
     let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
     for name in ["archived", "plain"] {
@@ -237,6 +306,20 @@ fn a_restore_without_its_tier_keeps_the_released_files_for_its_return() {
     assert_eq!(model.find_entry(&report, "file")["state"], "damaged");
     fs::rename(absent_tier, tier).unwrap();
     assert_content(&File::open(model.get_path(cluster, &report, "file")).unwrap(), &model.0["file"].1);
+}
+
+#[test]
+fn a_file_that_was_released_after_the_backup_is_damaged_without_its_tier() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    model.create_file(cluster, "file", "-c 1", KIB);
+    cluster.run_command("metadata backup backups");
+    cluster.release_files("mnt/0/file");
+    cluster.wait_for_deletions();
+    let report = cluster.restore_metadata("backups --lost-tier", 0..2, 3);
+    assert_eq!(model.find_entry(&report, "file")["state"], "damaged");
+    let error = fs::read(model.get_path(cluster, &report, "file")).unwrap_err();
+    assert_eq!(error.raw_os_error(), Some(libc::EIO));
+    model.verify_files(cluster, &cluster.restore_metadata("backups", 0..2, 0));
 }
 
 /// The fixture's backup is older than most of its files, which come from the labels and manifests of that release.

@@ -107,3 +107,28 @@ fn a_backup_that_an_earlier_restore_has_skipped_is_refused() {
     let refusal = cluster.run_failing_command("metadata restore backups");
     assert_contains(&refusal, &format!("restore {}", first.file_name().unwrap().display()));
 }
+
+#[test]
+fn the_directories_of_another_restore_are_a_rollback() {
+    let cluster = &TestCluster::start(2, 1);
+    cluster.run_command("metadata backup backups");
+    cluster.prepare_restore(0..2);
+    cluster.run_command("metadata restore backups");
+    // This cluster has not run, so its random epochs can be above or below those of the next one.
+    let directory = cluster.get_data_directory(cluster.list_nodes(NodeKind::Metadata).unwrap()[0]);
+    let first_directory = cluster.get_directory().join("first");
+    fs::rename(&directory, &first_directory).unwrap();
+    fs::create_dir(&directory).unwrap();
+    cluster.restore_metadata("backups", 0..2, 0);
+    (0..2).for_each(|server| wait_for_labels(cluster, server, 2));
+
+    cluster.prepare_restore(0..2);
+    fs::rename(first_directory, directory).unwrap();
+    for replica in cluster.list_nodes(NodeKind::Metadata).unwrap() {
+        cluster.start_node(replica).unwrap();
+    }
+    wait_until("the rollback is reported", || {
+        let output = cluster.build_command("status").output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("METADATA_ROLLED_BACK")
+    });
+}
