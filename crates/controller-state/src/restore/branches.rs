@@ -17,12 +17,11 @@ use crate::record::{FileOwner, FileRecord, LayoutSummary};
 /// Returns the label of a truncate since `backup` that the newest label lacks, because the restore that started its
 /// branch could not read that update. Within one history, the valid length of a copy never grows.
 pub(super) fn find_missed_truncate<'a>(copy: &'a FoundCopy, backup: &FileRecord) -> Option<&'a CopyLabel> {
-    let (newest, copy_size) = (copy.label.as_ref()?, copy.manifest.as_ref()?.0.size);
-    let is_whole = (newest.size, newest.valid_length) == (copy_size, copy_size);
+    let newest = copy.label.as_ref().filter(|_| copy.manifest.is_some())?;
     let missed = copy.update_labels.iter().filter(|label| {
         label.generation > backup.generation
             && label.generation.get_branch() < newest.generation.get_branch()
-            && (label.valid_length < newest.valid_length || (is_whole && label.size != copy_size))
+            && label.valid_length < newest.valid_length
     });
     missed.max_by_key(|label| label.generation)
 }

@@ -293,3 +293,28 @@ fn a_returned_object_is_no_other_history_if_it_was_replaced_before_the_earlier_r
         );
     }
 }
+
+/// Returns whether an extension in an earlier branch replaces the copy's size in the newest label.
+fn applies_earlier_extension() -> bool {
+    let backup = FileRecord::new(&Striping::default(), Timestamp::default());
+    let create_label = |generation, size| CopyLabel {
+        generation,
+        size,
+        valid_length: COPY.size,
+        ..backup.build_copy_label(false)
+    };
+    let copy = FoundCopy {
+        id: COPY.id,
+        data_bytes: COPY.size,
+        label: Some(create_label(Generation(5).get_next_branch_start(), COPY.size)),
+        update_labels: vec![create_label(Generation(5), 2 * COPY.size)],
+        has_unreadable_update: false,
+        manifest: Some((COPY, FileDescription::default())),
+    };
+    branches::find_missed_truncate(&copy, &backup).is_some()
+}
+
+#[test]
+fn a_repeated_restore_keeps_a_truncate_back_to_the_size_of_the_copy() {
+    assert!(!applies_earlier_extension());
+}

@@ -51,6 +51,14 @@ fn remove_secrets(page: &mut RowPage) -> Result<()> {
     Ok(())
 }
 
+/// Ahead of the clock, the step depends on `unix_time`, so that a restored cluster does not repeat the IDs that followed its backup.
+fn choose_backup_id(BackupId(last_id): BackupId, unix_time: Duration) -> BackupId {
+    const MAX_STEP_MILLISECONDS: u64 = 600_000;
+    let now = unix_time.as_millis() as u64;
+    let step = if last_id.saturating_sub(now) > 1000 { now % MAX_STEP_MILLISECONDS } else { 0 };
+    BackupId(last_id.saturating_add(1 + step).max(now))
+}
+
 impl Leader {
     fn get_unix_time(&self) -> Duration {
         SystemTime::from(self.runtime.get_wall_time())
@@ -64,8 +72,7 @@ impl Leader {
             (self.snapshots.0.lock(), self.runtime.get_boot_time() + SNAPSHOT_TIMEOUT);
         let backup = backup.unwrap_or_else(|| {
             let last_backup = snapshots.keys().next_back().copied().max(last_recorded);
-            let first_unused = last_backup.map_or(0, |last| last.0.saturating_add(1));
-            let backup = BackupId(first_unused.max(self.get_unix_time().as_millis() as u64));
+            let backup = choose_backup_id(last_backup.unwrap_or_default(), self.get_unix_time());
             if snapshots.len() >= MAX_SNAPSHOT_COUNT {
                 let first_expiry = snapshots.values().map(|(_, expiry)| *expiry).min();
                 snapshots.retain(|_, (_, expiry)| Some(*expiry) > first_expiry);
@@ -163,5 +170,18 @@ impl Leader {
             (due_time, checked_revision) =
                 (self.runtime.get_boot_time() + result.unwrap_or(retry_delay), revision);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn successors_of_a_backup_in_the_future_differ() {
+        let last_backup = BackupId(1 << 50);
+        let ids = [1, 2].map(|seconds| choose_backup_id(last_backup, Duration::from_secs(seconds)));
+        assert!(ids[0] != ids[1] && ids.iter().all(|id| *id > last_backup));
+        assert_eq!(choose_backup_id(BackupId(5), Duration::from_secs(1)), BackupId(1000));
     }
 }
