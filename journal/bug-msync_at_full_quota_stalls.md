@@ -6,8 +6,7 @@
 
 **Cause.** Each write of the write-back waited anew for that file's close.
 
-**Fix.** After a timeout, a client's writes to that file do not wait for the next 4 s.
+**Failed attempt.** Writes did not wait for 4 s after a timeout. That [refused a retry after a close](bug-retry_after_close_gets_false_edquot.md), so it
+was undone. A fix must share the timeout only within one write-back.
 
-**Test.** `refused_writes_share_one_wait_for_a_close` in `crates/stripefs/tests/mount/quota.rs`.
-
-**Cost.** In those 4 s, a file that was just closed can still cause `EDQUOT`.
+**Test.** The expected-failure test `msync_at_full_quota_stalls`.

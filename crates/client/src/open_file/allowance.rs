@@ -32,8 +32,6 @@ struct Balance {
     /// The allowance ends once the lease of the session reaches beyond this.
     max_lease_end: BootTime,
     written_bytes: u64,
-    /// Until then, writes share the result of a wait for deletions that has timed out. One write-back has many writes.
-    next_wait_time: BootTime,
 }
 
 /// What this client may write to one file without a request.
@@ -116,20 +114,12 @@ impl OpenFile {
         loop {
             match self.request_allowance(write_bytes, false, is_renewal).await? {
                 QuotaDecision::Granted { .. } => return Ok(()),
-                QuotaDecision::AwaitingDeletion if self.may_wait_for_deletion(deadline) => {
+                QuotaDecision::AwaitingDeletion if runtime.get_boot_time() < deadline => {
                     runtime.sleep(DELETION_POLL_INTERVAL).await;
                 }
                 _ => return Err(FileError::QuotaExceeded.into()),
             }
         }
-    }
-
-    fn may_wait_for_deletion(&self, deadline: BootTime) -> bool {
-        let (mut balance, now) = (self.allowance.balance.lock(), self.context.runtime.get_boot_time());
-        if now >= deadline {
-            balance.next_wait_time = now + DELETION_TIMEOUT;
-        }
-        now >= balance.next_wait_time
     }
 
     async fn request_allowance(

@@ -33,7 +33,8 @@ fn apply_missed_truncates(evidence: &FileEvidence, backup: &FileRecord) -> FileE
         if let Some(missed) = find_missed_truncate(copy, backup).cloned()
             && let (Some(label), Some((archived, _))) = (&mut copy.label, &copy.manifest)
         {
-            if (label.size, label.valid_length) == (archived.size, archived.size) {
+            // Without the update, the earlier restore took the size from the copy or the backup.
+            if [archived.size, backup.size].contains(&label.size) {
                 (label.size, label.modification_time) = (missed.size, missed.modification_time);
             }
             label.valid_length = missed.valid_length;

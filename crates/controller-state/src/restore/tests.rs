@@ -294,27 +294,35 @@ fn a_returned_object_is_no_other_history_if_it_was_replaced_before_the_earlier_r
     }
 }
 
-/// Returns whether an extension in an earlier branch replaces the copy's size in the newest label.
-fn applies_earlier_extension() -> bool {
-    let backup = FileRecord::new(&Striping::default(), Timestamp::default());
-    let create_label = |generation, size| CopyLabel {
+/// `earlier` and `newest` are each a size and a valid length. Returns those that a repeated restore uses.
+fn merge_branch_labels(backup_size: u64, earlier: (u64, u64), newest: (u64, u64)) -> (u64, u64) {
+    let backup =
+        FileRecord { size: backup_size, ..FileRecord::new(&Striping::default(), Timestamp::default()) };
+    let create_label = |generation, (size, valid_length)| CopyLabel {
         generation,
         size,
-        valid_length: COPY.size,
+        valid_length,
         ..backup.build_copy_label(false)
     };
     let copy = FoundCopy {
         id: COPY.id,
         data_bytes: COPY.size,
-        label: Some(create_label(Generation(5).get_next_branch_start(), COPY.size)),
-        update_labels: vec![create_label(Generation(5), 2 * COPY.size)],
+        label: Some(create_label(Generation(5).get_next_branch_start(), newest)),
+        update_labels: vec![create_label(Generation(5), earlier)],
         has_unreadable_update: false,
         manifest: Some((COPY, FileDescription::default())),
     };
-    branches::find_missed_truncate(&copy, &backup).is_some()
+    let evidence = FileEvidence { replicas: Vec::new(), copies: vec![copy] };
+    let (evidence, _) = branches::select_branch(&backup, &evidence, &RestoredDisks::default()).unwrap();
+    evidence.copies[0].label.as_ref().map(|label| (label.size, label.valid_length)).unwrap()
 }
 
 #[test]
 fn a_repeated_restore_keeps_a_truncate_back_to_the_size_of_the_copy() {
-    assert!(!applies_earlier_extension());
+    assert_eq!(merge_branch_labels(100, (200, 100), (100, 100)), (100, 100));
+}
+
+#[test]
+fn a_repeated_restore_applies_a_missed_truncate_to_the_size_of_the_backup() {
+    assert_eq!(merge_branch_labels(60, (30, 30), (60, 60)), (30, 30));
 }

@@ -375,17 +375,3 @@ fn refused_renames_share_one_wait_for_a_close() {
         start_time.elapsed().as_secs() < 2
     });
 }
-
-#[test]
-fn refused_writes_share_one_wait_for_a_close() {
-    let cluster = start_limited_cluster();
-    let [orphan, file] = ["tree/orphan", "tree/file"].map(|name| cluster.open_file(0, name));
-    orphan.write_all_at(&vec![1; 16 * MIB], 0).unwrap();
-    fs::remove_file(cluster.get_path(0, "tree/orphan")).unwrap();
-    wait_until("the orphan is measured", || get_usage(&cluster, "mnt/0/tree")[0] == 16 * MIB);
-    wait_until("a write is refused before the timeout of 4 s", || {
-        let start_time = std::time::Instant::now();
-        assert_eq!(get_errno(file.write_all_at(&[1; 4096], 0)), EDQUOT);
-        start_time.elapsed().as_secs() < 3
-    });
-}
