@@ -10,7 +10,14 @@ import re
 import time
 from pathlib import Path
 
-from joined_cluster import IS_CONTROL, MIB, Cluster, finish_test, generate_bytes, write_file
+from joined_cluster import (
+    IS_CONTROL,
+    MIB,
+    Cluster,
+    finish_test,
+    generate_bytes,
+    write_file,
+)
 
 CONTENT = generate_bytes(1, MIB)
 

@@ -151,7 +151,13 @@ impl FileSystem {
             moves.iter().position(|(id, ..)| *id == caller.thread_id).and_then(|index| moves.remove(index))
         };
         let Some((_, path, old_entry)) = pending_move else { return };
-        if Box::pin(self.move_entry(caller, async { Ok(Some(path)) })).await
+        // `find_moved_directory` answers from the path, which a rename since that lookup has outdated.
+        let verify_path = async {
+            let Some(PathComponent { parent, name, directory }) = path.last() else { return Ok(None) };
+            let result = self.client.look_up_inexact(&caller.get_user(), *parent, name).await;
+            Ok(result.is_ok_and(|attributes| attributes.file == *directory).then(|| path.clone()))
+        };
+        if Box::pin(self.move_entry(caller, verify_path)).await
             && let Some(old_entry) = old_entry.filter(|entry| !entry.name.is_empty())
         {
             Box::pin(
