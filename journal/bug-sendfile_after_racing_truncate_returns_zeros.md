@@ -16,7 +16,8 @@ It [caused a deadlock](bug-appends_hang_beside_page_reads_and_truncates.md), [mi
 **Second failed attempt.** Short reads waited only after a truncate's recall, a lost lease or an overtaken reply, and for at most 2 s plus the time of their queries.
 `Growth::run_raise` continued beside them after 100 ms, and the cached last page was dropped before the reply. The reproducer had no difference in 627 rounds, and no call hung in seven stress runs.
 But an independent tester (a model) ran appends and `sendfile` beside another mount's truncates, and 7 of 13 files stalled for about 3 s, against 0 of 5 without the change.
-With `fallocate` too, calls took up to 6.8 s instead of 2.6 s. Five or six clusters shared four CPUs. The cause of those stalls is unknown, so the change was not merged.
+With `fallocate` too, calls took up to 6.8 s instead of 2.6 s. Five or six clusters shared four CPUs. Another run took 9.3 s, and 37 of 4,109 rounds were still wrong under load,
+so the change was not merged. Probably `begin_growth` and `complete_change` wait for the parked read's page.
 
 **During a truncate.** With loops of appends and `sendfile` on one mount and of a shrinking `ftruncate` on another, 2,524 of 6,611 copies had zeros that the file never had.
 With the second attempt, 632 of 3,159 did. Each ran once, without a control on a local file system. By the source, a short read that precedes the recall's update

@@ -1,0 +1,13 @@
+# A pending move undid a local rename in the kernel's cache
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** With root squash, after a worker's replacement, `getcwd` returned a renamed directory's old name.
+
+**Cause.** The mount answered its own lookup from the path of a pending move, which a rename had outdated since.
+
+**Fix.** It first looks up that name as the caller, and drops the move unless it still finds the directory.
+
+**Test.** Only the tester's script, which is not in the suite.
+
+**Cost.** One lookup for each pending move.

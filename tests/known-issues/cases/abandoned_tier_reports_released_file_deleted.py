@@ -1,0 +1,42 @@
+"""After `tier configure --abandon-copies`, `metadata restore` deletes a released file and exits with 0.
+
+With --control, the lost tier is not replaced, and the restore gets --lost-tier.
+Expected: the file is listed as damaged, and the exit status is 3.
+"""
+
+import json
+import os
+import subprocess
+
+from joined_cluster import IS_CONTROL, Cluster, finish_test, wait_until, write_file
+
+
+def are_replicas_deleted():
+    data = cluster.query_json("status")["data"]
+    return data["object_count"] == data["retired_replica_count"] == 0
+
+
+cluster = Cluster(server_count=2, metadata_flags=("--squash-root", "false"))
+tier = cluster.configure_tier()
+path, backup_directory = f"{cluster.mount}/file", f"{cluster.directory}/backups"
+assert write_file(path, b"data") == "ok"
+for command in "archive", "release":
+    cluster.check_command(command, path)
+assert wait_until(are_replicas_deleted, 90)
+os.rename(tier, f"{tier}.lost")
+if not IS_CONTROL:
+    os.mkdir(f"{tier}.new")
+    cluster.check_command("tier", "configure", "--abandon-copies", f"{tier}.new")
+cluster.check_command("metadata", "backup", backup_directory)
+assert os.path.exists(path)
+
+for name in sorted(cluster.processes):
+    cluster.stop_node(name)
+for name in "m0", "m1", "m2":
+    subprocess.run(["find", f"{cluster.directory}/{name}-disk0", "-mindepth", "1", "-delete"], check=True)
+for name in "s0", "s1":
+    cluster.start_node(name)
+result = cluster.run_command("metadata", "restore", backup_directory, "--json", *["--lost-tier"] * IS_CONTROL, node="m0")
+assert result.returncode in (0, 3), f"metadata restore exited with {result.returncode}"
+states = [entry["state"] for entry in map(json.loads, result.stdout.splitlines()) if "state" in entry]
+finish_test((states, result.returncode) == (["damaged"], 3), "['damaged'], exit status 3", f"{states}, exit status {result.returncode}")
