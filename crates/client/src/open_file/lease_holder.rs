@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, ObjectId};
-use stripefs_protocol::metadata::AcquirePageLease;
+use stripefs_protocol::metadata::{AcquirePageLease, MetadataError};
 use stripefs_protocol::page_lease::*;
 use stripefs_protocol::timing::{
     LEASE_POLL_INTERVAL, PAGE_LEASE_DURATION, PAGE_LEASE_MARGIN, SILENCE_TIMEOUT,
@@ -256,7 +256,7 @@ impl LeaseHolder {
                     self.hold_at_leader().await;
                     Ok(())
                 }
-                Ok(false) if self.file.get_view().objects.is_empty() => {
+                Ok(false) if self.requires_leader() => {
                     // A lock update that crosses a grant voids its lease, and is repeated. At a constant
                     // interval, each repetition could cross the next grant.
                     if self.access_state(|shared, _| !shared.has_leader_lease()) {
@@ -265,7 +265,12 @@ impl LeaseHolder {
                     self.file.context.runtime.sleep(retry_delay).await;
                     Ok(())
                 }
-                Ok(false) => Box::pin(self.hold_at_coordinator()).await,
+                Ok(false) => match Box::pin(self.hold_at_coordinator()).await {
+                    Err(Error::Metadata(MetadataError::ObjectLost { .. })) if self.requires_leader() => {
+                        Ok(())
+                    }
+                    result => result,
+                },
                 Err(error) => Err(error),
             };
             if let Err(error) = result.and(self.file.context.check_open()) {
@@ -279,6 +284,13 @@ impl LeaseHolder {
                 self.file.context.runtime.sleep(LEASE_POLL_INTERVAL).await;
             }
         }
+    }
+
+    /// Returns whether no coordinator can protect the lease, since that takes a subscription at every object.
+    fn requires_leader(&self) -> bool {
+        let (view, is_mount) =
+            (self.file.get_view(), self.file.context.options.description.mount_point.is_some());
+        view.objects.is_empty() || (is_mount && view.is_sealed_with_lost_object())
     }
 
     /// Returns whether `shared` has a lease of the leader that is not recalled.
@@ -315,7 +327,7 @@ impl LeaseHolder {
                 file,
                 permit: self.file.get_permit(),
             });
-            let grant = if view.objects.is_empty() {
+            let grant = if self.requires_leader() {
                 Some(request.await?)
             } else if view.is_sealed && is_mount && !is_overdue {
                 context.runtime.run_with_timeout(SILENCE_TIMEOUT / 4, request).await.ok().and_then(Result::ok)

@@ -96,7 +96,8 @@ impl OpenFile {
     pub(super) async fn query_layout_and_size(self: &Arc<Self>) -> Result<(Arc<LayoutView>, u64)> {
         let view = self.get_view();
         // No write starts before every object refuses a sealed generation, so one of them confirms it.
-        if let Some(object) = view.objects.first().filter(|_| view.is_sealed)
+        if let Some(object) =
+            view.objects.iter().find(|object| !object.route.is_lost).filter(|_| view.is_sealed)
             && self.stat_object(&view, object.route.object).await?.is_some()
         {
             return Ok((view.clone(), view.size));

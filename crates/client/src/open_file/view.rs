@@ -112,6 +112,12 @@ impl LayoutView {
         self.capability.generation
     }
 
+    /// Returns whether the file is sealed, and has an object that answers no request.
+    pub(super) fn is_sealed_with_lost_object(&self) -> bool {
+        self.is_sealed
+            && self.objects.iter().any(|object| object.route.is_lost && !object.route.has_partial_copy)
+    }
+
     pub(super) fn list_shards(&self) -> impl Iterator<Item = &ShardRoute> {
         self.groups.iter().flat_map(|group| &group.shards)
     }

@@ -1,10 +1,12 @@
 //! Objects whose complete copies are all removed.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use stripefs_client::*;
 use stripefs_engine::MemoryStore;
-use stripefs_protocol::metadata::{ReplicaReport, ServerState, SetServerState};
+use stripefs_protocol::metadata::{MetadataRequest, ReplicaReport, ServerState, SetServerState};
 use stripefs_protocol::storage::StorageRequest;
 
 use crate::fixture::*;
@@ -294,4 +296,53 @@ async fn lost_bytes_give_an_error_after_the_removal_of_a_partial_copy_without_a_
     };
     destroy_servers(&cluster, &client, &objects[0].replicas[1..2]).await;
     assert_lost(&file, 8 * UNIT - 1).await;
+}
+
+struct EmptyPageCache;
+
+impl PageCache for EmptyPageCache {
+    fn invalidate(&self, _: PageRecall) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_page_lease_of_a_sealed_file_with_a_lost_object_waits_for_a_slow_leader() {
+    let cluster = Cluster::start().await;
+    create_file_with_lost_object(&cluster).await;
+    let (mount, link) = cluster.start_mount();
+    let file = mount.open_path(ROOT, "/file", &OpenOptions::for_reading()).await.unwrap();
+    let lease = file.create_page_lease(Arc::new(EmptyPageCache)).unwrap();
+    // The lease that came with the open expires.
+    link.set_interceptor(|_| Fault::Refuse);
+    sleep_seconds(10).await;
+    link.set_interceptor(|request| match request {
+        Request::Metadata(MetadataRequest::Session(_)) => Fault::Delay(Duration::from_millis(600)),
+        _ => Fault::None,
+    });
+    lease.acquire(PageLeaseLevel::Size).await.unwrap();
+    assert_eq!(lease.get_size().await, Ok(UNIT + 10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_finds_the_end_of_a_sealed_file_whose_first_object_is_lost() {
+    let cluster = Cluster::start().await;
+    let client = create_file_with_lost_object(&cluster).await;
+    let file = client.open_path(ROOT, "/file", &OpenOptions::for_reading()).await.unwrap();
+    assert_lost(&file, 0).await;
+    assert_eq!(file.read_at(UNIT, UNIT as usize).await, Ok(create_data(1, 10)));
+    assert_eq!(file.read_at(UNIT + 10, 1).await, Ok(Bytes::new()));
+    assert_eq!(file.get_size().await, Ok(UNIT + 10));
+}
+
+/// The sealed file has lost the first of its two objects. The second has 10 bytes.
+async fn create_file_with_lost_object(cluster: &Cluster) -> Client {
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 2).await;
+    file.write_at(0, create_data(1, UNIT + 10)).await.unwrap();
+    let replicas = get_replicas(&client, &file).await;
+    file.close().await.unwrap();
+    sleep_seconds(60).await;
+    destroy_servers(cluster, &client, &replicas[..2]).await;
+    client
 }
