@@ -11,9 +11,13 @@ import re
 import subprocess
 import time
 
-from joined_cluster import IS_CONTROL, MIB, Cluster, finish_test, write_file
+from joined_cluster import IS_CONTROL, MIB, Cluster, finish_test, wait_until
 
 CONTENT = b"a" * MIB
+
+
+def get_generation():
+    return cluster.query_json("getstripe", path)["generation"]
 
 
 def read_first_block():
@@ -27,8 +31,12 @@ def read_first_block():
 cluster = Cluster(server_count=4, metadata_flags=("--squash-root", "false"))
 path = f"{cluster.mount}/file"
 cluster.check_command("setstripe", "-c", 4, "-S", "64K", path)
-assert write_file(path, CONTENT) == "ok"
-time.sleep(8)
+with open(path, "r+b", buffering=0) as writer:
+    assert writer.write(CONTENT) == MIB
+    open_generation = get_generation()
+# The seal starts a generation, and a read waits for its end.
+assert wait_until(lambda: get_generation() > open_generation, 60)
+assert read_first_block() == "ok"
 write_sets = [set(pair) for pair in re.findall(r"(\d) \(primary\), (\d) \(backup\)", cluster.check_command("getstripe", path).stdout)]
 lost_servers = [f"s{index}" for index in next(members for members in write_sets if members != write_sets[0])]
 for name in lost_servers:

@@ -53,6 +53,7 @@ stop_nodes()
 restore_metadata(*[] if IS_CONTROL else ["--lost-tier"])
 for size in 2900, 2800, 2700:
     os.truncate(find_file(), size)
+assert wait_until(lambda: '"size":2700' in cluster.run_command("tier", "list", "--json", tier, is_quiet=True).stdout, 60)
 stop_nodes()
 restore_metadata("--lost-tier")
 os.truncate(find_file(), 1000)
