@@ -3,7 +3,8 @@
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
-use stripefs_layout::Timestamp;
+use parking_lot::Mutex;
+use stripefs_layout::{Generation, Timestamp};
 
 const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 
@@ -32,6 +33,22 @@ impl WriteClock {
             seconds: total.div_euclid(NANOSECONDS_PER_SECOND),
             nanoseconds: total.rem_euclid(NANOSECONDS_PER_SECOND) as u32,
         }
+    }
+}
+
+/// The time of this client's latest write to a file. After a step back of the clock, it would hide the next writes to
+/// the file's other objects.
+#[derive(Default)]
+pub(crate) struct LastWriteTime(Mutex<(Generation, Timestamp)>);
+
+impl LastWriteTime {
+    /// Returns the time for a write in `generation`. An earlier generation's time is void, because it may have been reset.
+    pub(crate) fn assign_time(&self, generation: Generation, now: Timestamp) -> Timestamp {
+        let mut last = self.0.lock();
+        let (last_generation, last_time) = *last;
+        let time = if generation == last_generation { now.advance_past(last_time) } else { now };
+        *last = (generation, time).max(*last);
+        time
     }
 }
 

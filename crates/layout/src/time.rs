@@ -20,6 +20,14 @@ impl Timestamp {
     pub fn is_in_future(self, now: Self) -> bool {
         self.seconds.saturating_sub(now.seconds) > 1
     }
+
+    /// Returns this time if it is later than `previous`, and otherwise 1 ns after `previous`.
+    pub fn advance_past(self, previous: Self) -> Self {
+        self.max(match previous.nanoseconds {
+            nanoseconds @ ..999_999_999 => Self { nanoseconds: nanoseconds + 1, ..previous },
+            _ => Self { seconds: previous.seconds.saturating_add(1), nanoseconds: 0 },
+        })
+    }
 }
 
 impl From<SystemTime> for Timestamp {
@@ -73,6 +81,19 @@ impl Sub for BootTime {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_time_advances_past_any_previous_one() {
+        let create_time = |(seconds, nanoseconds)| Timestamp { seconds, nanoseconds };
+        for (previous, expected) in [
+            ((5, 6), (5, 7)),
+            ((5, 7), (5, 8)),
+            ((8, 999_999_999), (9, 0)),
+            ((i64::MAX, u32::MAX), (i64::MAX, 0)),
+        ] {
+            assert_eq!(create_time((5, 7)).advance_past(create_time(previous)), create_time(expected));
+        }
+    }
 
     #[test]
     fn timestamps_round_trip_on_both_sides_of_1970() {

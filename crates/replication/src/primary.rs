@@ -417,7 +417,10 @@ impl Primary {
         deadline: BootTime,
     ) -> Version {
         let version = Version { epoch: self.epoch, sequence: local.state.get_last_sequence().get_next() };
-        let (write_id, modification_time) = origin.unzip();
+        let (write_id, request_time) = origin.unzip();
+        // An object keeps its latest time, which after a step back of the clock would hide this write.
+        let modification_time = request_time
+            .map(|time| self.head.modification_time.map_or(time, |previous| time.advance_past(previous)));
         let entry = Entry { version, write_id, modification_time, mutation };
         if self.head.generation == local.state.committed.attributes.generation
             && matches!(entry.mutation, Mutation::ChangeGeneration(_))

@@ -295,13 +295,14 @@ impl OpenFile {
             }
             prior_sequence =
                 prior_sequence.or_else(|| target.get_recent_sequence(context.runtime.get_boot_time()));
+            let wall_time = context.write_clock.convert_time(context.runtime.get_wall_time());
             let call = Mutate {
                 access: target.create_access(capability),
                 id,
                 deadline: sample.get_deadline(expiry),
                 page_ordering,
                 prior_sequence,
-                modification_time: context.write_clock.convert_time(context.runtime.get_wall_time()),
+                modification_time: self.last_write_time.assign_time(capability.generation, wall_time),
                 operation,
             };
             let mut record_expiry = |expiry| {

@@ -91,15 +91,59 @@ async fn a_chmod_replaces_the_change_time() {
     }
 }
 
+/// Returns whether a write at `offset`, just after a step of 1 s, advances both times that a write at 0 has set.
+async fn advances_times_after_small_step(offset: u64, is_other_client: bool) -> bool {
+    let (cluster, _client, file) = write_in_future(false).await;
+    let (other_client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let writer = if is_other_client { open_striped(&other_client, 3).await } else { file.clone() };
+    writer.write_at(offset, create_data(2, 1)).await.unwrap();
+    sleep_seconds(5).await;
+    file.write_at(0, create_data(2, 1)).await.unwrap();
+    let old = file.get_attributes().await.unwrap();
+    cluster.environment.set_wall_offset((STEP_SECONDS - 1) as _);
+    writer.write_at(offset, create_data(3, 1)).await.unwrap();
+    let new = file.get_attributes().await.unwrap();
+    new.modification_time > old.modification_time && new.change_time > old.change_time
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_just_after_a_small_step_changes_the_time() {
+    for is_other_client in [false, true] {
+        assert!(
+            advances_times_after_small_step(0, is_other_client).await,
+            "is_other_client={is_other_client}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_to_another_object_after_a_small_step_changes_the_time() {
+    assert!(advances_times_after_small_step(UNIT, false).await);
+}
+
 /// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the write has kept the modification time")]
-async fn a_write_just_after_a_small_step_changes_the_time() {
-    let (cluster, _client, file) = write_in_future(false).await;
-    file.write_at(0, create_data(2, 1)).await.unwrap();
-    let old_time = file.get_attributes().await.unwrap().modification_time;
-    cluster.environment.set_wall_offset((STEP_SECONDS - 1) as _);
-    file.write_at(0, create_data(3, 1)).await.unwrap();
-    let new_time = file.get_attributes().await.unwrap().modification_time;
-    assert_ne!(new_time, old_time, "the write has kept the modification time");
+#[should_panic(expected = "the write has kept the times")]
+async fn another_clients_write_to_another_object_after_a_small_step_changes_the_time() {
+    assert!(advances_times_after_small_step(UNIT, true).await, "the write has kept the times");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_changes_the_times_without_a_stat_before_the_clock_catches_up() {
+    for offset in [0, 2 * UNIT] {
+        let (cluster, client, file) = write_in_future(true).await;
+        file.write_at(0, create_data(2, 1)).await.unwrap();
+        let old = file.get_attributes().await.unwrap();
+        cluster.environment.set_wall_offset((STEP_SECONDS - 15) as _);
+        sleep_seconds(5).await;
+        file.write_at(offset, create_data(3, 1)).await.unwrap();
+        sleep_seconds(12).await;
+        file.close().await.unwrap();
+        sleep_seconds(SEAL_SECONDS).await;
+        let new = client.get_attributes(old.file).await.unwrap();
+        assert!(
+            new.modification_time > old.modification_time && new.change_time > old.change_time,
+            "offset={offset}"
+        );
+    }
 }
