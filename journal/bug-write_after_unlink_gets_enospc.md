@@ -4,10 +4,16 @@
 
 **Symptom.** After the unlink of a full pool's only file, the next write got `ENOSPC` in 0.1 s. It succeeded 4 s later. 0.3.0 does the same.
 
-**Cause.** By the source, a write waits only from the deletion of a replica on, which `has_recent_deletion` reports. Before that, the leader
-waits for the report of the last close and for its next batch of orphans, and the controller knows nothing of the unlink.
+**Cause.** A write waited only from the deletion of a replica on. Before that, the leader waits for the report of the last close and for its
+next batch of orphans, and the controller knew nothing of the unlink.
 
-**Open.** No fix was built. Setting `has_recent_deletion` from the unlink on would cover the gap, but an allocation waits for that flag without
-a limit. One small unlink every 2 s would then turn `ENOSPC` into a hang. A fix must first bound that wait in the client.
+**Fix.** The controller records in which pools a file with data has lost its last name. For 4 s, no route there is marked as full, and a refused
+allocation gets the new error `AwaitingDeletion`. The client repeats both for at most 4 s, so further unlinks cannot turn `ENOSPC` into a hang.
 
-**Test.** The expected-failure test `write_after_unlink_gets_enospc`.
+**Test.** `a_write_waits_for_the_space_of_an_unlinked_file` in `crates/client/tests/system/space/unlinks.rs`, which failed without the fix. The
+other test there checks the bound.
+
+**Cost.** `ENOSPC` takes up to 4 s after an unlink that frees too little. An unlink reads the file's record once more, and locks the cluster map.
+
+**Limit.** The wait ends after the documented 4 s. By the source, that is too early for a file that is closed long after its unlink, or that the
+leader retains for 5 s after a stale handle. A new leader does not know of earlier unlinks.

@@ -126,6 +126,7 @@ fn get_metadata_errno(error: &MetadataError) -> i32 {
         MetadataError::SessionExpired(_)
         | MetadataError::ObjectLost { .. }
         | MetadataError::StoreFailed(_) => libc::EIO,
+        MetadataError::AwaitingDeletion => libc::ENOSPC,
         MetadataError::RoleDenied => libc::EPERM,
         MetadataError::Revoked => libc::EACCES,
         MetadataError::Striping(_)

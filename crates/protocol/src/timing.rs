@@ -16,6 +16,8 @@ pub const WRITE_ATTEMPT_LIFETIME: Duration = Duration::from_secs(4);
 pub const DEADLINE_EXTENSION_INTERVAL: Duration = Duration::from_millis(1500);
 /// The library returns a retryable error once data has been unreachable for this long.
 pub const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a write waits while the controller still expects to make room for it.
+pub const NO_SPACE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A session expires when one leader has not heard from it for this long.
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The longest time for which the leader holds a session renewal that has nothing to report.

@@ -10,7 +10,7 @@ use stripefs_protocol::Call;
 use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::metadata::{FileError, MetadataError, Route, RouteFailure};
 use stripefs_protocol::storage::{ObjectAccess, Read, StatObject, StorageError};
-use stripefs_protocol::timing::SILENCE_TIMEOUT;
+use stripefs_protocol::timing::{NO_SPACE_TIMEOUT, SILENCE_TIMEOUT};
 use stripefs_rpc::{CallError, Lane, RpcError, Transfer};
 
 use super::OpenFile;
@@ -18,8 +18,6 @@ use super::view::{LayoutView, ObjectView};
 use crate::retry::{Retry, create_unreachable_error};
 use crate::{Error, Result, WaitPolicy};
 
-/// How long a write waits while the controller still expects to make room for it.
-const NO_SPACE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a server that has just been silent gets to answer, before it is reported again.
 const SUSPECT_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 

@@ -51,8 +51,10 @@ pub(crate) use seek::SeekTarget;
 use size::Snapshot;
 use stripefs_flow::Rounds;
 use stripefs_layout::{BootTime, FileId, Generation, ObjectId};
-use stripefs_protocol::metadata::{FileError, GetLayout, LayoutGrant, RenewLayout, RouteFailure};
-use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
+use stripefs_protocol::metadata::{
+    FileError, GetLayout, LayoutGrant, MetadataError, RenewLayout, RouteFailure,
+};
+use stripefs_protocol::timing::{NO_SPACE_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_protocol::{AccessMode, OpenPermit};
 use tokio::sync::Notify;
 use view::LayoutView;
@@ -325,13 +327,28 @@ impl OpenFile {
     async fn join_allocation_round(self: Arc<Self>, range: Range<u64>) -> Result<()> {
         let allocation = async {
             if !self.get_view().is_writable(range.clone())
-                && !self.fetch_view(Some(range.clone())).await?.is_writable(range.clone())
+                && !self.request_allocation(range.clone()).await?.is_writable(range.clone())
             {
                 self.context.runtime.sleep(REFRESH_DELAY).await;
             }
             Ok(())
         };
         self.allocations.run(allocation).await
+    }
+
+    async fn request_allocation(&self, range: Range<u64>) -> Result<Arc<LayoutView>> {
+        let runtime = &self.context.runtime;
+        let deadline = runtime.get_boot_time() + NO_SPACE_TIMEOUT;
+        loop {
+            match self.fetch_view(Some(range.clone())).await {
+                Err(Error::Metadata(MetadataError::AwaitingDeletion)) => {}
+                result => return result,
+            }
+            if runtime.get_boot_time() >= deadline {
+                return Err(FileError::NoSpace.into());
+            }
+            runtime.sleep(REFRESH_DELAY).await;
+        }
     }
 
     /// Fetches the layout in the background, so that I/O on the cached one continues during an outage.

@@ -9,7 +9,7 @@ use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::failover::{is_epoch_stale, is_object_lost};
 use stripefs_planning::groups::{get_group_threshold, needs_groups};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{GetLayout, LayoutGrant, MetadataError, Route};
+use stripefs_protocol::metadata::{FileError, GetLayout, LayoutGrant, MetadataError, Route};
 
 use crate::Controller;
 use crate::reconciler::{Demand, Mailbox, Progress};
@@ -61,6 +61,12 @@ fn requests_groups(cluster: &ClusterMap, record: &FileRecord, request: &GetLayou
     request.write_range.as_ref().is_some_and(|range| needs_groups(cluster, record, range))
 }
 
+fn may_use_unlinked_space(cluster: &ClusterMap, record: &FileRecord) -> bool {
+    let file_pool = &record.get_striping().placement.pool;
+    let mut usable_pools = cluster.pools.iter().filter(|(name, _)| file_pool.is_none() || *name == file_pool);
+    usable_pools.any(|(_, pool)| cluster.has_recent_unlink(pool))
+}
+
 impl Controller {
     /// Returns the file's layout once it is in effect. A sealed layout's capability permits only reads.
     pub async fn get_layout(self: &Arc<Self>, request: &GetLayout) -> Result<LayoutGrant, MetadataError> {
@@ -85,8 +91,10 @@ impl Controller {
             } else if let Some(error) = subscription.as_ref().and_then(Subscription::get_failure)
                 && pending_write.is_some()
             {
+                let awaits_deletion = error == FileError::NoSpace.into()
+                    && may_use_unlinked_space(&self.cluster.read(), &record);
                 self.runtime.sleep(RETRY_DELAY).await;
-                return Err(error);
+                return Err(if awaits_deletion { MetadataError::AwaitingDeletion } else { error });
             } else if elapsed >= MAX_WAIT {
                 return Err(self.describe_blocker(request.file, &record, pending_write.is_none()));
             } else if subscription.take_if(|current| current.progress.has_ended).is_some() {
@@ -147,7 +155,10 @@ impl Controller {
         let is_sealed = record.seal_state == SealState::Sealed;
         let mode = if is_sealed { AccessMode::Read } else { request.mode };
         let describe_object = |object: &ObjectRecord| Route {
-            is_full: full_objects.contains(&object.id),
+            is_full: full_objects.contains(&object.id)
+                && !object
+                    .list_copies()
+                    .any(|copy| cluster.has_recent_unlink(&cluster.get_pool(copy.target))),
             ..build_route(&cluster, object)
         };
         LayoutGrant {
@@ -199,6 +210,18 @@ impl Controller {
             let subscription = subscription
                 .get_or_insert_with(|| Subscription::new(self.submit_demands(file, [Demand::Check], None)));
             self.run_until_stopped(subscription.wait_for_progress()).await?;
+        }
+    }
+
+    /// Call after `file` has lost its last name, so that writes wait for its space.
+    pub fn notify_file_unlinked(&self, file: FileId) {
+        if let Ok(record) = self.load_file(file)
+            && !record.objects.is_empty()
+            && (record.seal_state != SealState::Sealed || record.stored_bytes > 0)
+        {
+            let replicas = record.objects.iter().flat_map(ObjectRecord::list_copies).map(|copy| copy.target);
+            let shards = record.list_shards().map(|(_, shard)| shard.location.target);
+            self.cluster.write().record_unlink(replicas.chain(shards));
         }
     }
 

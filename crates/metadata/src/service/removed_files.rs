@@ -66,6 +66,7 @@ impl Leader {
 
     /// Queues `orphan` for deletion, after a retention if a call may be resolving its path again.
     pub fn release_orphan(&self, orphan: FileId) {
+        self.controller.notify_file_unlinked(orphan);
         let mut removed = self.removed_files.lock();
         let now = self.runtime.get_boot_time();
         if now < removed.retry_window_end {

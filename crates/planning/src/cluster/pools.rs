@@ -5,13 +5,16 @@ use std::collections::BTreeMap;
 use stripefs_controller_state::record::rebalance::scale_bytes;
 use stripefs_layout::TargetId;
 use stripefs_protocol::metadata::ServerState;
+use stripefs_protocol::timing::NO_SPACE_TIMEOUT;
 
-use super::ClusterMap;
+use super::{ClusterMap, TICK_INTERVAL};
 use crate::capacity::{PoolCoding, RebuildCodes};
 use crate::space::{PoolMember, PoolSpace, Reservations, TargetSpace};
 
 /// Two heartbeats, after which the reported usage reflects a swap or a deletion.
 pub const USAGE_DELAY_TICKS: u64 = 6;
+/// How long after an unlink the file's deletion is expected. It follows the report of the last close.
+const UNLINK_DELAY_TICKS: u64 = (NO_SPACE_TIMEOUT.as_millis() / TICK_INTERVAL.as_millis()) as u64;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pool {
@@ -22,6 +25,7 @@ pub struct Pool {
     /// The tick since which the pool has been at its limit.
     limit_tick: Option<u64>,
     last_deletion_tick: Option<u64>,
+    last_unlink_tick: Option<u64>,
     /// What copies have written in each of the last ticks. It is no longer reserved, and may not be reported yet.
     copied_bytes: [u64; USAGE_DELAY_TICKS as usize],
 }
@@ -132,6 +136,15 @@ impl ClusterMap {
         }
     }
 
+    /// A file with data on `targets` has lost its last name.
+    pub fn record_unlink(&mut self, targets: impl IntoIterator<Item = TargetId>) {
+        for target in targets.into_iter().filter_map(|target| self.targets.get(&target)) {
+            if let Some(pool) = self.pools.get_mut(&self.servers[&target.record.server].record.pool) {
+                pool.last_unlink_tick = Some(self.tick);
+            }
+        }
+    }
+
     /// Replaces one file's part of the reservations.
     pub fn replace_reservations(&mut self, previous: &Reservations, current: &Reservations) {
         self.reservations.remove_reservations(previous);
@@ -180,6 +193,11 @@ impl ClusterMap {
     /// Returns whether the reported usage of `pool` may still include deleted replicas.
     pub fn has_recent_deletion(&self, pool: &Pool) -> bool {
         pool.last_deletion_tick.is_some_and(|tick| self.tick - tick < USAGE_DELAY_TICKS)
+    }
+
+    /// Returns whether `pool` may have an unlinked file whose deletion is about to begin.
+    pub fn has_recent_unlink(&self, pool: &Pool) -> bool {
+        pool.last_unlink_tick.is_some_and(|tick| self.tick - tick < UNLINK_DELAY_TICKS)
     }
 
     /// Returns whether the target's pool is at its limit, and outdated usage cannot be the cause.

@@ -93,4 +93,7 @@ pub enum MetadataError {
     /// The request had no effect. Repeat it.
     #[error("the metadata service is suspended, because {0}")]
     Suspended(super::Suspension),
+    /// Repeat the request for up to `NO_SPACE_TIMEOUT`, and then treat this as [`FileError::NoSpace`].
+    #[error("no space is left until an unlinked file is deleted")]
+    AwaitingDeletion,
 }

@@ -2,6 +2,7 @@
 
 mod coded;
 mod headroom;
+mod unlinks;
 
 use std::sync::Arc;
 use std::time::Duration;

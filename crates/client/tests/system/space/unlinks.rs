@@ -1,0 +1,65 @@
+//! Writes in a full pool just after an unlink.
+
+use super::*;
+
+/// Returns the file "old", which fills the pool, and a file that has objects only if `has_objects`.
+async fn fill_pool(setup: &Setup, has_objects: bool) -> [Arc<File>; 2] {
+    let old = setup.create_file("old", 4, &[]).await;
+    let written = setup.create_file("written", 1, &[]).await;
+    written.write_at(0, create_data(1, 1)).await.unwrap();
+    let mut size = write_until_full(&old).await;
+    // The first refusal can precede the last report of the usage.
+    sleep_seconds(5).await;
+    while old.write_at(size, create_data(1, RECORD_BYTES)).await.is_ok() {
+        size += RECORD_BYTES;
+    }
+    sleep_seconds(15).await;
+    [old, if has_objects { written } else { setup.create_file("new", 1, &[]).await }]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_waits_for_the_space_of_an_unlinked_file() {
+    for (is_coded, has_objects) in [(false, false), (false, true), (true, false), (true, true)] {
+        let setup = if is_coded { Setup::start([16; 6]).await } else { Setup::start([16; 4]).await };
+        let [old, new] = fill_pool(&setup, has_objects).await;
+        setup.client.unlink_file(ROOT, FileId::ROOT, b"old").await.unwrap();
+        let close = async {
+            sleep_seconds(1).await;
+            old.close().await
+        };
+        let (result, _) = tokio::join!(write_records(&new, 4 * MIB), close);
+        assert_eq!(result, Ok(()), "is_coded={is_coded}, has_objects={has_objects}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unlinks_of_files_that_stay_open_delay_enospc_only_until_its_timeout() {
+    for has_objects in [false, true] {
+        let setup = Setup::start([16; 4]).await;
+        let names = Vec::from_iter((0..10).map(|index| format!("file-{index}")));
+        let files = join_all(names.iter().map(|name| setup.create_file(name, 1, &[]))).await;
+        for file in &files {
+            file.write_at(0, create_data(1, 1)).await.unwrap();
+        }
+        let [_old, new] = fill_pool(&setup, has_objects).await;
+        let measure_refusal = async || {
+            let start_time = Instant::now();
+            assert_eq!(write_records(&new, 4 * MIB).await.unwrap_err().get_errno(), libc::ENOSPC);
+            start_time.elapsed()
+        };
+        let unlink_files = async {
+            for name in &names {
+                setup.client.unlink_file(ROOT, FileId::ROOT, name.as_bytes()).await.unwrap();
+                sleep_seconds(1).await;
+            }
+        };
+        let delayed_refusal = async {
+            sleep_seconds(1).await;
+            measure_refusal().await
+        };
+        let ((), duration) = tokio::join!(unlink_files, delayed_refusal);
+        assert!(duration < Duration::from_secs(5), "has_objects={has_objects}: {duration:?}");
+        sleep_seconds(4).await;
+        assert!(measure_refusal().await < Duration::from_secs(1), "has_objects={has_objects}");
+    }
+}
