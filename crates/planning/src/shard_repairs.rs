@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stripefs_controller_state::command::shard::ShardChange;
-use stripefs_controller_state::record::{FileRecord, GroupRecord, ShardRecord, SyncReason};
+use stripefs_controller_state::record::{FileRecord, GroupRecord, Movement, ShardRecord, SyncReason};
 use stripefs_layout::ShardId;
 
 use crate::cluster::ClusterMap;
@@ -87,6 +87,10 @@ pub fn plan_shard_repairs(
                 continue;
             }
             plan.is_blocked |= must_leave && !group.is_frozen;
+            // Only a repack can rebuild the shard, and that waits for the end of the migration.
+            if has_failed && shard.movement == Some(Movement::Back) {
+                plan.changes.push(ShardChange::DetachReturn(shard.id));
+            }
         }
         // A move that is paused or limited must not hold up the rebuild of its source's fragments.
         let has_failed_source = shard.sync != Some(SyncReason::Repair)

@@ -57,6 +57,8 @@ pub enum ShardChange {
     AddGroups(Vec<Vec<TargetId>>),
     /// Sends a moving shard's new fragments to its origin until the next `Move`. The destination stays a source.
     SuspendMove(ShardId),
+    /// An aborted migration no longer waits for this shard's move back. The shard keeps its sync and its sources.
+    DetachReturn(ShardId),
 }
 
 pub fn apply_change(update: &mut FileUpdate, change: ShardChange) -> Result<(), UpdateError> {
@@ -96,6 +98,9 @@ pub fn apply_change(update: &mut FileUpdate, change: ShardChange) -> Result<(), 
             let origin =
                 shard.get_origin().ok_or_else(|| UpdateError::from_conflict("a shard does not move"))?;
             shard.set_location(origin);
+        }
+        ShardChange::DetachReturn(id) => {
+            get_shard(update, id)?.movement.take_if(|movement| *movement == Movement::Back);
         }
         ShardChange::Finish(sync) => finish_sync(update, sync)?,
         ShardChange::RecordCodedBytes(bytes) => update.record.striping.coded_bytes = bytes,

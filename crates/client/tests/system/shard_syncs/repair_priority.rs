@@ -1,7 +1,7 @@
 //! No paused, limited or stuck copy holds up a repair.
 
 use stripefs_layout::StripingChange;
-use stripefs_protocol::metadata::{ArchiveAction, PauseMigrations, Residency};
+use stripefs_protocol::metadata::{ArchiveAction, CancelMigration, PauseMigrations, Residency};
 use stripefs_protocol::storage::StorageRequest;
 
 use super::*;
@@ -191,4 +191,27 @@ async fn a_destination_that_replaces_a_lost_copy_forgets_the_limit_of_its_migrat
     setup.destroy_servers(&[objects[0].replicas[0].server.0 as usize]).await;
     setup.wait_until_redundant().await;
     assert!(start_time.elapsed() < Duration::from_secs(10), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_back_to_a_lost_server_does_not_hold_up_a_repack() {
+    for is_removed in [true, false] {
+        let setup =
+            Setup::start_with(7, |options| options.controller.repair_grace_period = Duration::from_secs(20))
+                .await;
+        let file = setup.seal_file(setup.create_file(0..6).await).await;
+        let id = setup.start_migration(&file, create_placement(1..7), LOW_BANDWIDTH_LIMIT).await;
+        sleep_seconds(2).await;
+        drop([0, 6].map(|index| setup.disconnect_server(index)));
+        setup.client.get_administration().call(CancelMigration { id }).await.unwrap();
+        sleep_seconds(5).await;
+        assert!(matches!(setup.get_report(id).await.phase, MigrationPhase::Reverting { .. }));
+        if is_removed {
+            setup.set_state([0, 6], ServerState::Removed).await;
+        }
+        assert!(matches!(setup.wait_for_migration(id).await, MigrationPhase::Aborted { .. }));
+        setup.wait_until_redundant().await;
+        setup.destroy_servers(&[1]).await;
+        file.assert_content().await;
+    }
 }
