@@ -4,8 +4,10 @@
 
 **Symptom.** 28 of 40 files kept the bits that another mount had just set.
 
-**Cause.** By the source, the call reaches no storage server, so the mount does not learn of the new generation.
+**Cause.** The call reached no storage server, so the mount learned of the new generation only from a refresh in the background.
 
-**Open.** No fix was built.
+**Fix.** The call confirms its layout with the object that an extending `fallocate` would change.
 
-**Test.** The expected-failure test `fallocate_keep_size_keeps_privileges`.
+**Test.** The system test `files::an_allocation_that_keeps_the_size_finds_a_new_set_user_id_bit`, which failed without the fix.
+
+**Cost.** One storage request for each such call, which now waits for an unreachable object like the other modes. It needs no metadata majority.

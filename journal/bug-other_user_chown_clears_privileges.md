@@ -10,9 +10,12 @@ Because the mount handles those bits, the kernel does not refuse this `chown`, a
 **Fix.** The removal needs ownership or write permission, and otherwise gives `EPERM`. That check is skipped only if the file is open for writing on this mount
 and the caller may be in a call that changes content, since it can have inherited that descriptor.
 
-**What remains.** The `chown` of a user with write permission clears the privileges, as that user's write would. So does that of a process
-that the mount cannot inspect, while the file is open for writing on that mount.
+A second fix requires ownership if `/proc` shows that the caller is in a `chown`.
 
-**Test.** `permissions::stranger_clears_privileges_by_ftruncate_but_not_by_chown`, which failed without the fix.
+**What remains.** The mount cannot identify that call in a 32-bit or uninspectable process. With write permission, its `chown` clears the privileges, as its write would.
+An uninspectable process needs none while the file is open for writing on that mount. The same holds for any `chown`, and for the capability's `removexattr`, by such a process of a squashed root.
 
-**Cost.** One scan of the open files and one read of `/proc` for each removed capability.
+**Tests.** `permissions::stranger_clears_privileges_by_ftruncate_but_not_by_chown` and `chown_without_ids_clears_the_privileges_of_a_writable_file_only_for_its_owner`,
+which failed without their fixes, and the expected-failure test `uninspectable_chown_clears_privileges`.
+
+**Cost.** One scan of the open files and up to two reads of `/proc` for each removed capability.

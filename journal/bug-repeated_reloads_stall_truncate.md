@@ -7,6 +7,7 @@ Its stores and writes waited too. No call failed. Without signals the longest ca
 
 **Cause.** Not confirmed. The durations suggest that the two mounts' truncates wait for each other until a page lease ends after 3.5 s, and that each new worker restarts that time.
 
-**Fix.** None was attempted. The stall ends about 3 s after the last signal.
+**Fix.** None was built. A minimum interval between replacements would only hide the cause, and delay upgrades. Releasing the old worker's page leases
+before the kernel has dropped its pages could return old bytes. The stall ends about 3 s after the last signal.
 
 **Test.** The expected-failure test `repeated_reloads_stall_truncate`.

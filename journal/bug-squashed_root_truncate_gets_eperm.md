@@ -4,8 +4,11 @@
 
 **Symptom.** `ftruncate`, `fallocate` and `copy_file_range` failed on a writable descriptor.
 
-**Cause.** `change_extended_attribute` treats the kernel's removal of the capability as part of a change only for users other than root.
+**Cause.** `change_extended_attribute` treated the kernel's removal of the capability as part of a change only for users other than root.
 
-**Open.** No fix was built.
+**Fix.** If the metadata service refuses root's removal, the mount handles it like any user's. An explicit `removexattr` still gets `EPERM`,
+[if the mount can identify that call](bug-other_user_chown_clears_privileges.md).
 
-**Test.** The expected-failure test `squashed_root_truncate_gets_eperm`.
+**Test.** `permissions::squashed_root_removes_a_capability_only_by_a_change_of_content`, which failed without the fix.
+
+**Cost.** One read of `/proc` for each capability that root removes, and one more metadata request if root is squashed.

@@ -8,6 +8,6 @@
 
 **Fix.** It first looks up that name as the caller, and drops the move unless it still finds the directory.
 
-**Test.** Only the tester's script, which is not in the suite.
+**Test.** `moved_directories::pending_move_does_not_revert_a_later_local_rename`, which failed without the fix.
 
 **Cost.** One lookup for each pending move.

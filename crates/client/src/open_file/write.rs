@@ -86,13 +86,24 @@ impl OpenFile {
         extends: bool,
         lock_epoch: LockEpoch,
     ) -> Result<()> {
+        if !extends {
+            return self.confirm_writable_view(range).await;
+        }
         let size = range.end;
         let view = self.get_writable_view(range).await?;
-        if !extends {
-            return Ok(());
-        }
         let object = self.find_recovered_extension(size).or_else(|| view.layout.get_unit(size - 1)?.object);
         self.apply_operation(ObjectOperation::new(object, Operation::Extend { size }), None, lock_epoch).await
+    }
+
+    /// Returns once an object has accepted the generation of a layout that has the objects of `range`.
+    async fn confirm_writable_view(self: &Arc<Self>, range: Range<u64>) -> Result<()> {
+        loop {
+            let view = self.get_writable_view(range.clone()).await?;
+            let object = view.layout.get_unit(range.end - 1).and_then(|unit| unit.object);
+            if self.stat_object(&view, object.ok_or(FileError::StaleHandle)?).await?.is_some() {
+                return Ok(());
+            }
+        }
     }
 
     async fn apply_operation(

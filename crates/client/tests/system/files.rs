@@ -245,6 +245,29 @@ async fn a_write_replaces_a_modification_time_in_the_future() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_allocation_that_keeps_the_size_finds_a_new_set_user_id_bit() {
+    let cluster = Cluster::start().await;
+    let ((other, _), (file, link)) = (cluster.open_file().await, cluster.open_file().await);
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    // The refresh that follows the revocation has not returned when the allocation starts.
+    link.set_interceptor(|request| match request {
+        Request::Metadata(MetadataRequest::Layout(_)) => Fault::Delay(Duration::from_millis(500)),
+        _ => Fault::None,
+    });
+    other.set_attributes(ROOT, AttributeChanges { mode: Some(0o4755), ..Default::default() }).await.unwrap();
+    assert!(!file.may_have_privileges());
+    file.allocate_range(0..10, false).await.unwrap();
+    assert!(file.may_have_privileges());
+
+    link.set_interceptor(|request| match request {
+        Request::Metadata(_) => Fault::Refuse,
+        Request::Storage(_) => Fault::None,
+    });
+    file.allocate_range(0..5 * UNIT, false).await.unwrap();
+    assert_eq!(other.get_size().await, Ok(10));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_replaces_the_time_of_a_sealed_file_after_the_clock_steps_back() {
     let cluster = Cluster::start().await;
     cluster.environment.set_wall_offset(3600);

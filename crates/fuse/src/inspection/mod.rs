@@ -3,6 +3,7 @@
 //! A request omits its call's flags, its supplementary groups and the signal that interrupted it. Every answer here
 //! is `None` unless it is certain, and the caller of this module then refuses what could go wrong.
 
+mod attribute_call;
 mod buffers;
 mod descriptor_scan;
 mod lock_call;
@@ -22,6 +23,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
 use stripefs_client::FileId;
 
+pub(crate) use self::attribute_call::AttributeCall;
 pub(crate) use self::buffers::REQUEST_PAGE_COUNT;
 pub(crate) use self::descriptor_scan::AsynchronousInterfaces;
 use self::descriptor_scan::{find_interfaces, inspect_rings};

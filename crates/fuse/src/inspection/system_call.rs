@@ -115,27 +115,36 @@ pub(super) struct Batch {
     pointer_size: usize,
 }
 
-impl SystemCall {
-    /// Returns `None` if the mount may not trace the thread, lacks its ABI, or the thread runs for longer than `timeout`.
-    pub(super) async fn read(thread: Thread, timeout: Duration) -> Option<Self> {
-        let path = thread.find_path("syscall")?;
-        let (mut buffer, deadline) = ([0; 256], Instant::now() + timeout);
-        let mut first_cpu_time = None;
-        for attempt_index in 0.. {
-            let length = File::open(&path).ok()?.read(&mut buffer).ok()?;
-            match str::from_utf8(&buffer[..length]).ok()? {
-                "running\n" if attempt_index < MAX_YIELD_COUNT => std::thread::yield_now(),
-                "running\n" if !timeout.is_zero() => {
-                    let cpu_time = thread.find_cpu_time();
-                    let is_starved = cpu_time
-                        .is_some_and(|time| time < *first_cpu_time.get_or_insert(time) + MIN_CPU_TIME);
-                    (is_starved || Instant::now() < deadline).then_some(())?;
-                    tokio::time::sleep(POLL_INTERVAL).await;
-                }
-                line => return Self::parse_line(line),
+/// Returns `None` if the mount may not trace the thread, or the thread runs for longer than `timeout`.
+pub(super) async fn read_call<T>(
+    thread: Thread,
+    timeout: Duration,
+    parse_line: fn(&str) -> Option<T>,
+) -> Option<T> {
+    let path = thread.find_path("syscall")?;
+    let (mut buffer, deadline) = ([0; 256], Instant::now() + timeout);
+    let mut first_cpu_time = None;
+    for attempt_index in 0.. {
+        let length = File::open(&path).ok()?.read(&mut buffer).ok()?;
+        match str::from_utf8(&buffer[..length]).ok()? {
+            "running\n" if attempt_index < MAX_YIELD_COUNT => std::thread::yield_now(),
+            "running\n" if !timeout.is_zero() => {
+                let cpu_time = thread.find_cpu_time();
+                let is_starved =
+                    cpu_time.is_some_and(|time| time < *first_cpu_time.get_or_insert(time) + MIN_CPU_TIME);
+                (is_starved || Instant::now() < deadline).then_some(())?;
+                tokio::time::sleep(POLL_INTERVAL).await;
             }
+            line => return parse_line(line),
         }
-        None
+    }
+    None
+}
+
+impl SystemCall {
+    /// Returns `None` like [`read_call`], and if the mount lacks the thread's ABI.
+    pub(super) async fn read(thread: Thread, timeout: Duration) -> Option<Self> {
+        read_call(thread, timeout, Self::parse_line).await
     }
 
     /// `line` has the number, the arguments if that is not -1, the stack pointer and the program counter.

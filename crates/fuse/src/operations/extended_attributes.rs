@@ -108,7 +108,7 @@ impl FileSystem {
                 let result = self.client.set_striping(user, file, control::decode_striping(&value)?).await;
                 result.inspect_err(|error| self.striping_refusals.record_reason(user, file, error))
             }
-            (_, ExtendedAttributeChange::Remove) if name == CAPABILITIES_ATTRIBUTE && user.uid != 0 => {
+            (_, ExtendedAttributeChange::Remove) if name == CAPABILITIES_ATTRIBUTE => {
                 return self.remove_capabilities(caller, file).await;
             }
             // A read would start the restore too.

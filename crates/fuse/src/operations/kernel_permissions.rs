@@ -29,6 +29,8 @@ struct Entry {
     /// `None` after a reply with other permissions, which the kernel may have discarded.
     permissions: Option<Permissions>,
     is_file_or_directory: bool,
+    /// The group, if the latest attributes had the set-group-ID bit.
+    set_group_id: Option<u32>,
     refresh_lock: Weak<tokio::sync::Mutex<()>>,
 }
 
@@ -40,12 +42,17 @@ fn get_permissions(attributes: &Attributes) -> Option<Permissions> {
     Some((attributes.mode, attributes.uid, attributes.gid))
 }
 
+fn get_set_group_id(attributes: &Attributes) -> Option<u32> {
+    (u32::from(attributes.mode) & libc::S_ISGID != 0).then_some(attributes.gid)
+}
+
 impl KernelPermissions {
     /// Returns whether the kernel has these permissions even if it discards the reply. The first one creates the inode.
     pub(super) fn record_reply(&self, attributes: &Attributes) -> bool {
         let (permissions, mut entries) = (get_permissions(attributes), self.0.lock());
         let entry = entries.entry(attributes.file).or_insert(Entry { permissions, ..Entry::default() });
         entry.is_file_or_directory = matches!(attributes.kind, FileKind::Regular | FileKind::Directory);
+        entry.set_group_id = get_set_group_id(attributes);
         entry.permissions = permissions.filter(|_| entry.permissions == permissions);
         entry.permissions.is_some()
     }
@@ -53,6 +60,18 @@ impl KernelPermissions {
     /// Records a reply that the kernel never discards.
     pub(super) fn record_forced_reply(&self, attributes: &Attributes) {
         self.set_permissions(attributes.file, get_permissions(attributes));
+        self.record_set_group_id(attributes);
+    }
+
+    pub(super) fn record_set_group_id(&self, attributes: &Attributes) {
+        self.0
+            .lock()
+            .entry(attributes.file)
+            .and_modify(|entry| entry.set_group_id = get_set_group_id(attributes));
+    }
+
+    pub(super) fn find_set_group_id(&self, file: FileId) -> Option<u32> {
+        self.0.lock().get(&file)?.set_group_id
     }
 
     fn set_permissions(&self, file: FileId, permissions: Option<Permissions>) {

@@ -199,8 +199,10 @@ impl FileSystem {
             (entry.change_time != attributes.change_time).then(|| entry.clone())
         };
         if let Some(old_entry) = old_entry.filter(|_| can_move_entries(caller)) {
-            let has_succeeded =
-                Box::pin(self.move_entry(caller, self.find_move(caller, attributes.file, old_entry))).await;
+            let find_move = Box::pin(self.find_move(caller, attributes.file, old_entry));
+            // The next request repeats a check that has failed, as for a caller without search permission.
+            let Ok(Ok(new_path)) = tokio::time::timeout(MOVE_TIMEOUT, find_move).await else { return };
+            let has_succeeded = Box::pin(self.move_entry(caller, async { Ok(new_path) })).await;
             let entries = &mut self.directory_entries.lock().entries;
             entries.entry(attributes.file).and_modify(|entry| {
                 entry.change_time = attributes.change_time;
@@ -221,7 +223,7 @@ impl FileSystem {
     ) -> stripefs_client::Result<Option<DirectoryMove>> {
         let user = &caller.get_user();
         if !old_entry.name.is_empty()
-            && let Ok(attributes) = self.client.look_up_name(user, old_entry.parent, &old_entry.name).await
+            && let Ok(attributes) = self.client.look_up_inexact(user, old_entry.parent, &old_entry.name).await
             && attributes.file == directory
         {
             return Ok(None);

@@ -6,13 +6,14 @@
 use std::sync::Arc;
 
 use fuser::{Errno, FileHandle};
-use stripefs_client::{AttributeChanges, File, FileId, User};
+use stripefs_client::{AttributeChanges, ExtendedAttributeChange, File, FileId, User};
 use stripefs_layout::Generation;
 use stripefs_protocol::metadata::Privileges;
 
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
+use crate::inspection::AttributeCall;
 use crate::kernel_inode::{HandleUse, KernelInode};
 use crate::request::Caller;
 
@@ -27,15 +28,35 @@ impl FileSystem {
         }
     }
 
-    /// For a user without `CAP_SETFCAP`, the kernel requests this before a change of the content, which it has permitted,
-    /// and before `chown(-1, -1)`, which it has not checked.
+    /// Except in `removexattr`, the kernel requests this before a change of the content, which it has permitted, and
+    /// before a `chown`, which it does not check for a squashed root or for the IDs -1.
     pub(super) async fn remove_capabilities(&self, caller: &Caller, file: FileId) -> Result<()> {
+        let (user, call) = (&caller.get_user(), caller.get_thread().find_attribute_call().await);
+        if user.uid == 0 {
+            let change = ExtendedAttributeChange::Remove;
+            match self
+                .client
+                .set_extended_attribute(user, file, CAPABILITIES_ATTRIBUTE, change)
+                .await
+                .map_err(to_errno)
+            {
+                // The cluster squashes root.
+                Err(Errno::EPERM) if call != Some(AttributeCall::RemoveAttribute) => {}
+                result => return result,
+            }
+        }
+        if call == Some(AttributeCall::ChangeOwner) {
+            // Setting the current owner needs ownership, and clears the privileges.
+            let uid = Some(self.client.get_attributes(file).await.map_err(to_errno)?.uid);
+            let changes = AttributeChanges { uid, ..Default::default() };
+            return self.client.set_attributes(user, file, changes, false).await.map(drop).map_err(to_errno);
+        }
         let is_write_handle =
             |handle: &OpenFile| handle.file.get_id() == file && handle.usage != HandleUse::Read;
         let has_write_handle = self.files.has_matching_handle(is_write_handle)
             && caller.get_thread().is_in_content_change().await != Some(false);
         let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
-        let result = self.client.set_attributes(&caller.get_user(), file, changes, has_write_handle).await;
+        let result = self.client.set_attributes(user, file, changes, has_write_handle).await;
         match result.map_err(to_errno) {
             Err(Errno::EACCES) => Err(Errno::EPERM),
             result => result.map(drop),
@@ -84,19 +105,30 @@ impl FileSystem {
         (generation, privileges): (Generation, Privileges),
         lacks_capability: bool,
     ) -> Result<()> {
-        match privileges {
-            Privileges::Absent => {}
-            Privileges::Kept if caller.uid == 0 && !lacks_capability => {}
-            Privileges::Kept | Privileges::Cleared => {
-                let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
-                let result =
-                    Box::pin(self.client.set_attributes(&caller.get_user(), file.get_id(), changes, true))
-                        .await;
-                inode.record_attributes(&result.map_err(to_errno)?);
+        let needs_clearing = match privileges {
+            Privileges::Absent => self.clears_set_group_id(caller, file.get_id()),
+            Privileges::Kept => caller.uid != 0 || lacks_capability,
+            Privileges::Cleared => true,
+        };
+        if needs_clearing {
+            let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
+            let result =
+                Box::pin(self.client.set_attributes(&caller.get_user(), file.get_id(), changes, true)).await;
+            let attributes = result.map_err(to_errno)?;
+            inode.record_attributes(&attributes);
+            self.kernel_permissions.record_set_group_id(&attributes);
+            if privileges != Privileges::Absent {
                 *inode.privileges.lock() = Some((generation, Privileges::Absent));
             }
         }
         Ok(())
+    }
+
+    /// Without group execute permission, the set-group-ID bit is no privilege, so no layout shows it. Only a writer
+    /// outside the group clears it.
+    fn clears_set_group_id(&self, caller: &Caller, file: FileId) -> bool {
+        let is_member = |gid| gid == caller.gid || caller.get_user().supplementary_groups.contains(&gid);
+        caller.uid != 0 && !self.kernel_permissions.find_set_group_id(file).is_none_or(is_member)
     }
 
     /// Follows a change of the content, which may have revealed a new generation.

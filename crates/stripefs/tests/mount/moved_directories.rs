@@ -9,7 +9,8 @@ use std::time::Duration;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::support::{SharedDirectory, run_in_parallel};
-use crate::workers::{REPLACE, inject_fault, run_with_cluster};
+use crate::threads::run_as_user;
+use crate::workers::{REPLACE, inject_fault, run_with_cluster, run_with_mounts};
 
 #[test]
 fn directory_is_renamed_from_the_name_that_another_mount_has_given_it() {
@@ -186,4 +187,42 @@ fn parent_follows_a_rename_into_a_directory_without_permissions() {
         assert_eq!(rustix::fs::mkdirat(&job, "../result", 0o755.into()), expected);
         assert!(!directory.get_path(1, "result").exists());
     }
+}
+
+#[test]
+fn parent_follows_a_rename_after_a_stat_by_a_user_without_search_permission() {
+    let directory = SharedDirectory::create();
+    for name in ["old", "old/job", "new"] {
+        fs::create_dir(directory.get_path(1, name)).unwrap();
+    }
+    fs::set_permissions(directory.get_path(1, "old/job"), fs::Permissions::from_mode(0o700)).unwrap();
+    let job = fs::File::open(directory.get_path(0, "old/job")).unwrap();
+    fs::rename(directory.get_path(1, "old/job"), directory.get_path(1, "new/job")).unwrap();
+    run_as_user(5002, &[], "/".as_ref(), || job.metadata()).unwrap();
+    rustix::fs::mkdirat(&job, "../result", 0o755.into()).unwrap();
+    assert!(directory.get_path(1, "new/result").exists());
+}
+
+#[test]
+fn pending_move_does_not_revert_a_later_local_rename() {
+    run_with_mounts(1, "defaults", |cluster| {
+        let home = cluster.get_path(0, "home");
+        fs::create_dir(&home).unwrap();
+        fs::set_permissions(&home, fs::Permissions::from_mode(0o777)).unwrap();
+        inject_fault(cluster, REPLACE);
+        run_as_user(5001, &[], &home, || {
+            let home = fs::File::open(".").unwrap();
+            // The mount, as a squashed root, cannot search this directory.
+            fs::create_dir("private").unwrap();
+            // In a new worker this leaves a pending move, until the next attribute request of this thread.
+            fs::create_dir("private/staging").unwrap();
+            // The other thread shares the working directory.
+            run_in_parallel(1, |_| {
+                fs::rename("private/staging", "private/final").unwrap();
+                std::env::set_current_dir("private/final").unwrap();
+            });
+            home.metadata().unwrap();
+            assert_eq!(std::env::current_dir().unwrap().file_name().unwrap(), "final");
+        });
+    });
 }

@@ -1,11 +1,11 @@
 //! Unprivileged users.
 
 use std::fs::{self, File, Permissions};
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown, fchown};
 use std::path::{Path, PathBuf};
 
 use libc::{EACCES, EPERM};
-use rustix::fs::{CWD, FileType, OFlags, XattrFlags};
+use rustix::fs::{AtFlags, CWD, FileType, OFlags, XattrFlags};
 use stripefs_client::Striping;
 use stripefs_fuse::control::{self, ControlError};
 use stripefs_protocol::metadata::Residency;
@@ -300,19 +300,84 @@ fn stranger_clears_privileges_by_ftruncate_but_not_by_chown() {
     let [local, remote] = make_public(&directory);
     let path = remote.join("program");
     fs::write(&path, "code").unwrap();
-    set_mode(&path, 0o6755);
-    rustix::fs::setxattr(&path, "security.capability", &CAPABILITIES, XattrFlags::empty()).unwrap();
-    let get_privileges = || {
-        let has_capability = rustix::fs::getxattr(&path, "security.capability", &mut [0; 64]).is_ok();
-        (fs::metadata(&path).unwrap().mode() & 0o7777, has_capability)
-    };
+    set_privileges(&path, 0o6755);
     assert_eq!(get_errno(run_as_user(STRANGER, &[], &local, || chown("program", None, None))), EPERM);
     let file = open_file(&local.join("program"));
     run_as_user(STRANGER, &[], &local, || {
         assert_eq!(get_errno(chown("program", None, None)), EPERM);
         assert_eq!(get_errno(rustix::fs::fchown(File::open("program").unwrap(), None, None)), EPERM);
     });
-    assert_eq!(get_privileges(), (0o6755, true));
+    assert_eq!(get_privileges(&path), (0o6755, true));
     run_as_user(STRANGER, &[], &local, || file.set_len(1)).unwrap();
-    assert_eq!(get_privileges(), (0o755, false));
+    assert_eq!(get_privileges(&path), (0o755, false));
+}
+
+/// Returns the mode, and whether the file has a capability.
+fn get_privileges(path: &Path) -> (u32, bool) {
+    let has_capability = rustix::fs::getxattr(path, "security.capability", &mut [0; 64]).is_ok();
+    (fs::metadata(path).unwrap().mode() & 0o7777, has_capability)
+}
+
+fn set_privileges(path: &Path, mode: u32) {
+    set_mode(path, mode);
+    rustix::fs::setxattr(path, "security.capability", &CAPABILITIES, XattrFlags::empty()).unwrap();
+}
+
+#[test]
+fn chown_without_ids_clears_the_privileges_of_a_writable_file_only_for_its_owner() {
+    let directory = SharedDirectory::create_as_root();
+    let [local, remote] = make_public(&directory);
+    let path = remote.join("program");
+    run_as_user(OWNER, &[], &local, || fs::write("program", "code")).unwrap();
+    set_privileges(&path, 0o6777);
+    run_as_user(STRANGER, &[], &local, || {
+        assert_eq!(get_errno(chown("program", None, None)), EPERM);
+        assert_eq!(get_errno(rustix::fs::chownat(CWD, "program", None, None, AtFlags::empty())), EPERM);
+        assert_eq!(get_errno(rustix::fs::fchown(open_file("program".as_ref()), None, None)), EPERM);
+    });
+    assert_eq!(get_privileges(&path), (0o6777, true));
+    run_as_user(OWNER, &[], &local, || chown("program", None, None)).unwrap();
+    assert_eq!(get_privileges(&path), (0o777, false));
+}
+
+#[test]
+fn squashed_root_removes_a_capability_only_by_a_change_of_content() {
+    let cluster = start_squashing_cluster(1, "defaults");
+    let administrator_mount = ExtraMount::start(&cluster, "defaults");
+    let (path, squashed_path) =
+        (administrator_mount.get_path().join("program"), cluster.get_path(0, "program"));
+    fs::write(&path, "code").unwrap();
+    let changes: [fn(&Path); 3] = [
+        |path| open_file(path).set_len(1).unwrap(),
+        |path| rustix::fs::fallocate(open_file(path), rustix::fs::FallocateFlags::empty(), 0, 10).unwrap(),
+        |path| drop(open_with_flags(path, libc::O_WRONLY | libc::O_TRUNC)),
+    ];
+    for change in changes {
+        set_privileges(&path, 0o6777);
+        assert_eq!(get_errno(rustix::fs::removexattr(&squashed_path, "security.capability")), EPERM);
+        assert_eq!(get_errno(chown(&squashed_path, Some(OWNER), None)), EPERM);
+        assert_eq!(get_errno(fchown(open_file(&squashed_path), Some(OWNER), None)), EPERM);
+        assert_eq!(get_privileges(&path), (0o6777, true));
+        change(&squashed_path);
+        assert_eq!(get_privileges(&path), (0o777, false));
+    }
+}
+
+#[test]
+fn only_a_write_from_outside_the_group_clears_a_set_group_id_bit_without_execute_permission() {
+    let directory = SharedDirectory::create_as_root();
+    let [local, remote] = make_public(&directory);
+    for (name, mode) in [("first", 0o2666), ("second", 0o6666)] {
+        let path = remote.join(name);
+        fs::write(&path, "data").unwrap();
+        chown(&path, None, Some(GROUP)).unwrap();
+        set_mode(&path, mode);
+        let file = open_file(&local.join(name));
+        let writers: [(_, &[u32], _); 4] =
+            [(0, &[], mode), (OWNER, &[GROUP], 0o2666), (GROUP, &[], 0o2666), (STRANGER, &[], 0o666)];
+        for (id, groups, expected_mode) in writers {
+            run_as_user(id, groups, &local, || file.write_all_at(b"x", 0)).unwrap();
+            assert_eq!(get_privileges(&path), (expected_mode, false), "user {id}");
+        }
+    }
 }
