@@ -145,7 +145,7 @@ impl Filesystem for Dispatcher {
 
     fn forget(&self, request: &Request, node: INodeNo, lookup_count: u64) {
         self.file_system.forget_directory(to_file_id(node), lookup_count);
-        self.file_system.kernel_permissions.forget_inode(to_file_id(node));
+        self.runner.run_in_runtime(|| self.file_system.forget_permissions(to_file_id(node)));
         self.buffers.handle_forget(request);
     }
 

@@ -83,10 +83,6 @@ impl KernelPermissions {
         self.0.lock().get(&file).is_none_or(|entry| !entry.is_file_or_directory)
     }
 
-    pub(crate) fn forget_inode(&self, file: FileId) {
-        self.0.lock().remove(&file);
-    }
-
     /// Precedes an invalidation that programs can repeat without a pause, which would starve the refresh.
     pub(super) async fn wait_for_refresh(&self, file: FileId) {
         let lock = self.0.lock().get(&file).and_then(|entry| entry.refresh_lock.upgrade());
@@ -121,6 +117,13 @@ fn apply_permissions(mount: BorrowedFd, file: FileId, deadline: Instant) -> io::
 }
 
 impl FileSystem {
+    /// The kernel also forgets single replies to the mount's own lookups, but keeps the inode of an open file.
+    pub(crate) fn forget_permissions(&self, file: FileId) {
+        if !self.find_inode(file).is_some_and(|inode| inode.is_open()) {
+            self.kernel_permissions.0.lock().remove(&file);
+        }
+    }
+
     /// Precedes the reply to an attribute request, which may belong to a permission check.
     pub(super) async fn refresh_permissions(&self, caller: &Caller, attributes: &Attributes) {
         let (file, table) = (attributes.file, &self.kernel_permissions);

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use fuser::{Errno, FileHandle};
 use stripefs_client::{FileLock, LockKind, LockRequest};
@@ -17,6 +18,8 @@ use crate::request::Caller;
 
 /// The kernel's last offset of a lock that covers any growth of the file.
 const MAX_LOCK_OFFSET: u64 = i64::MAX as u64;
+/// Keeps a signal from failing a request for a free lock that only follows a release or a write-back.
+const INTERRUPT_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) fn to_lock_range(first_offset: u64, last_offset: u64) -> Range<u64> {
     first_offset..if last_offset >= MAX_LOCK_OFFSET { u64::MAX } else { last_offset + 1 }
@@ -90,15 +93,27 @@ impl FileSystem {
         waits: bool,
     ) -> Result<()> {
         let open_file = self.files.get(handle)?;
-        wait_for_pending_releases(&open_file, self.is_soft).await?;
-        open_file.inode.has_had_locks.store(true, Ordering::SeqCst);
-        let request = deflate_range(caller, &open_file, request).await?;
-        let is_unlock = request.kind == LockKind::Unlock;
-        if request.kind != LockKind::Exclusive {
-            // The next holder must see the stores through this mount's mappings. A shared lock can be a downgrade.
-            open_file.inode.write_back_stores(0..u64::MAX).await;
-        }
-        let result = if waits && !is_unlock {
+        let waits = waits && request.kind != LockKind::Unlock;
+        let prepare_request = async {
+            wait_for_pending_releases(&open_file, self.is_soft).await?;
+            open_file.inode.has_had_locks.store(true, Ordering::SeqCst);
+            let request = deflate_range(caller, &open_file, request).await?;
+            if request.kind != LockKind::Exclusive {
+                // The next holder must see the stores through this mount's mappings. A shared lock can be a downgrade.
+                open_file.inode.write_back_stores(0..u64::MAX).await;
+            }
+            Ok::<_, Errno>(request)
+        };
+        let wait_for_interrupt = async {
+            caller.wait_for_interrupt().await;
+            tokio::time::sleep(INTERRUPT_GRACE_PERIOD).await;
+        };
+        let request = tokio::select! {
+            biased;
+            result = prepare_request => result?,
+            () = wait_for_interrupt, if waits => return Err(Errno::EINTR),
+        };
+        let result = if waits {
             let wait = LockWait::new(caller, open_file.file.get_id(), handle.0, &request);
             let result = open_file.file.wait_for_lock(request, caller.wait_for_interrupt());
             self.lock_waits.run_wait(caller, wait, result).await

@@ -57,7 +57,7 @@ pub(crate) struct FileSystem {
     directory_entries: Mutex<moved_directories::DirectoryEntries>,
     recent_lookups: Mutex<recent_lookups::RecentLookups>,
     open_directories: Mutex<acl_cache::OpenDirectories>,
-    pub(crate) kernel_permissions: kernel_permissions::KernelPermissions,
+    kernel_permissions: kernel_permissions::KernelPermissions,
     inodes: Mutex<InodeTable>,
 }
 

@@ -210,9 +210,11 @@ impl FileSystem {
     pub(crate) async fn flush(&self, caller: &Caller, handle: FileHandle, owner: LockOwner) -> Result<()> {
         let open_file = self.files.get(handle)?;
         open_file.inode.record_request(caller.thread_id);
+        // This precedes every wait, in which the request of a killed caller is cancelled.
+        let has_had_locks = open_file.inode.has_had_locks.load(Ordering::SeqCst);
+        let release = has_had_locks.then(|| self.start_lock_release(handle, open_file.clone(), owner.0));
         open_file.inode.wait_for_deferred_pages(WHOLE_FILE).await;
-        if open_file.inode.has_had_locks.load(Ordering::SeqCst) {
-            let release = self.start_lock_release(handle, open_file.clone(), owner.0);
+        if let Some(release) = release {
             // After the timeout the release continues in the background.
             if let Ok(Ok(result)) = tokio::time::timeout(LOCK_RELEASE_TIMEOUT, release).await {
                 result?;

@@ -7,6 +7,7 @@ use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use stripefs_client::LockFamily;
 use stripefs_handover::{Persistent, Record, RecordKind, StoreError};
+use stripefs_protocol::page_lease::WHOLE_FILE;
 use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 use tokio::task::JoinHandle;
 
@@ -99,6 +100,8 @@ impl FileSystem {
         tokio::spawn(async move {
             // The record must be gone before the owner can take another lock.
             let _guards = (record, pending_release);
+            // The next holder must see the stores through this mount's mappings.
+            open_file.inode.wait_for_deferred_pages(WHOLE_FILE).await;
             loop {
                 match open_file.file.release_locks(owner, LockFamily::Fcntl).await {
                     Err(error) if error.is_retryable() => tokio::time::sleep(SESSION_POLL_INTERVAL).await,

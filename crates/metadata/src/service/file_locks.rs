@@ -64,7 +64,8 @@ impl Leader {
         let (file, session) = (request.file, request.lock.session);
         self.check_session(session).await?;
         let result = if request.waits && request.lock.kind != LockKind::Unlock {
-            let (waiter, signal) = self.lock_waiters.lock().add_waiter(file, &request.lock);
+            let (waiter, signal) =
+                self.lock_waiters.lock().add_waiter(request.id.client, file, &request.lock);
             let result = self.wait_for_lock(&request, waiter, &signal).await;
             if let Err(Failure::Refused(MetadataError::File(FileError::WouldBlock))) = result {
                 self.lock_waiters.lock().mark_timed_out(waiter, self.runtime.get_boot_time());

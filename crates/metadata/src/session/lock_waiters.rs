@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefs_flow::Rounds;
-use stripefs_layout::{BootTime, FileId, SessionId};
+use stripefs_layout::{BootTime, ClientId, FileId, SessionId};
 use stripefs_protocol::metadata::{FileLock, LockFamily, LockKind, MetadataError};
 use tokio::sync::Notify;
 
@@ -14,8 +14,8 @@ use crate::state::file_locks::is_conflicting;
 /// How long a request keeps its queue position after it timed out, so that the client can ask again.
 const POSITION_RETENTION: Duration = Duration::from_secs(1);
 
-/// A file, and a number that orders its waiters by arrival.
-pub(crate) type WaiterId = (FileId, u64);
+/// A file, a position in its queue, and a number that orders all waiters by arrival.
+pub(crate) type WaiterId = (FileId, u64, u64);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum WaiterState {
@@ -27,6 +27,7 @@ enum WaiterState {
 }
 
 struct Waiter {
+    client: ClientId,
     lock: FileLock,
     state: WaiterState,
     signal: Arc<Notify>,
@@ -47,19 +48,28 @@ impl LockWaiters {
         session: SessionId,
         owner: u64,
     ) -> impl Iterator<Item = (WaiterId, &Waiter)> {
-        let range = (session, owner, (FileId(0), 0))..=(session, owner, (FileId(u64::MAX), u64::MAX));
+        let range =
+            (session, owner, (FileId(0), 0, 0))..=(session, owner, (FileId(u64::MAX), u64::MAX, u64::MAX));
         self.owner_index.range(range).map(|&(_, _, id)| (id, &self.waiters[&id]))
     }
 
-    /// Queues a request, at the position of an equal one that timed out.
-    pub fn add_waiter(&mut self, file: FileId, lock: &FileLock) -> (WaiterId, Arc<Notify>) {
-        let previous = self.list_owner_waiters(lock.session, lock.owner).find(|(id, waiter)| {
-            id.0 == file && waiter.lock == *lock && matches!(waiter.state, WaiterState::TimedOut(_))
-        });
-        let id = previous.map(|(id, _)| id).unwrap_or((file, self.last_number + 1));
+    /// Queues a request in place of an equal one that timed out. A mount's new worker, which is another `client` of the
+    /// same session, asks again before that timeout, and shares the position of its predecessor's request.
+    pub fn add_waiter(&mut self, client: ClientId, file: FileId, lock: &FileLock) -> (WaiterId, Arc<Notify>) {
         self.last_number += 1;
+        let find_equal_waiter = |predicate: &dyn Fn(&Waiter) -> bool| {
+            self.list_owner_waiters(lock.session, lock.owner)
+                .find(|(id, waiter)| id.0 == file && waiter.lock == *lock && predicate(waiter))
+                .map(|(id, _)| id)
+        };
+        let id = find_equal_waiter(&|waiter| matches!(waiter.state, WaiterState::TimedOut(_)))
+            .unwrap_or_else(|| {
+                let predecessor = find_equal_waiter(&|waiter| waiter.client != client);
+                (file, predecessor.map_or(self.last_number, |(_, position, _)| position), self.last_number)
+            });
         let signal = Arc::new(Notify::new());
-        let waiter = Waiter { lock: lock.clone(), state: WaiterState::Waiting, signal: signal.clone() };
+        let waiter =
+            Waiter { client, lock: lock.clone(), state: WaiterState::Waiting, signal: signal.clone() };
         self.waiters.insert(id, waiter);
         self.owner_index.insert((lock.session, lock.owner, id));
         (id, signal)
@@ -93,13 +103,13 @@ impl LockWaiters {
 
     /// Returns `None` if `file` has no waiters.
     pub fn get_examinations(&mut self, file: FileId) -> Option<Arc<Rounds<(), MetadataError>>> {
-        self.waiters.range((file, 0)..=(file, u64::MAX)).next()?;
+        self.waiters.range((file, 0, 0)..=(file, u64::MAX, u64::MAX)).next()?;
         Some(self.examinations.entry(file).or_default().clone())
     }
 
     /// Returns, in order of arrival, either the waiters that are woken or the others.
     pub fn list_waiters(&self, file: FileId, is_woken: bool) -> Vec<(WaiterId, FileLock)> {
-        let queue = self.waiters.range((file, 0)..=(file, u64::MAX));
+        let queue = self.waiters.range((file, 0, 0)..=(file, u64::MAX, u64::MAX));
         let selected = queue.filter(|(_, waiter)| (waiter.state == WaiterState::Acquiring) == is_woken);
         selected.map(|(&id, waiter)| (id, waiter.lock.clone())).collect()
     }
@@ -132,9 +142,9 @@ impl LockWaiters {
     /// Returns the `fcntl` locks for which the owner of `held` waits, with a waiter's number of at most `last_number`.
     pub fn list_awaited_locks(&self, held: &FileLock, last_number: u64) -> Vec<(FileId, FileLock)> {
         self.list_owner_waiters(held.session, held.owner)
-            .filter(|((_, number), waiter)| *number <= last_number && waiter.state == WaiterState::Waiting)
+            .filter(|((.., number), waiter)| *number <= last_number && waiter.state == WaiterState::Waiting)
             .filter(|(_, waiter)| waiter.lock.family == LockFamily::Fcntl)
-            .map(|((file, _), waiter)| (file, waiter.lock.clone()))
+            .map(|((file, ..), waiter)| (file, waiter.lock.clone()))
             .collect()
     }
 }

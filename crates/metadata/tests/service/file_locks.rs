@@ -71,6 +71,33 @@ async fn waiters_are_woken_at_once_in_the_order_of_their_first_request() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_successor_in_the_same_session_keeps_the_position_of_a_waiter() {
+    let fixture = Fixture::start();
+    let [holder, early, late] = open_sessions(&fixture).await;
+    set_lock(&fixture, build_flock(holder, Exclusive)).await.unwrap();
+    let id = RequestId { client: stripefs_layout::ClientId(1000), number: 0, watermark: 0 };
+    let predecessor_result =
+        fixture.call(SetFileLock { id, file: ROOT, lock: build_flock(early, Exclusive), waits: true });
+    let grants = std::cell::RefCell::new(Vec::new());
+    let take_lock = async |session, delay| {
+        sleep(delay).await;
+        for _ in 0..10 {
+            if wait_for_lock(&fixture, build_flock(session, Exclusive)).await.is_ok() {
+                grants.borrow_mut().push(session);
+                return set_lock(&fixture, build_flock(session, Unlock)).await.unwrap();
+            }
+        }
+    };
+    let release_lock = async {
+        assert_refused(predecessor_result.await, FileError::WouldBlock);
+        sleep(SECOND * 5 / 2).await;
+        set_lock(&fixture, build_flock(holder, Unlock)).await.unwrap();
+    };
+    futures::join!(take_lock(late, SECOND / 10), take_lock(early, SECOND / 5), release_lock);
+    assert_eq!(grants.into_inner(), [early, late]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_duplicate_of_a_timed_out_request_takes_no_lock() {
     let fixture = Fixture::start();
     let [holder, waiter, _] = open_sessions(&fixture).await;

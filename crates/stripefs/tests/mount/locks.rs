@@ -1,6 +1,8 @@
 //! `fcntl` and `flock` locks across mounts.
 
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
+use std::sync::Arc;
 
 use libc::{EAGAIN, F_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_SETLKW, F_UNLCK, F_WRLCK};
 use rustix::fs::{FlockOperation, flock};
@@ -146,5 +148,54 @@ fn release_of_a_closed_descriptor_keeps_a_later_lock() {
         flock(&remote, FlockOperation::LockExclusive).unwrap();
         control_lock(&local, F_GETLK, F_WRLCK, 0..1).unwrap();
         assert_eq!(get_errno(control_lock(&remote, F_OFD_SETLK, F_WRLCK, 0..1)), EAGAIN);
+    });
+}
+
+#[test]
+fn lock_of_a_process_that_is_killed_beside_deferred_pages_is_released_after_them() {
+    use crate::mappings::{PAGE_SIZE, create_file};
+    crate::workers::run_with_cluster("defaults", |cluster| {
+        let [file, remote] = create_file(cluster, PAGE_SIZE).map(Arc::new);
+        let (mut command, inherited_file) = (std::process::Command::new("cat"), file.clone());
+        let lock_file = move || {
+            rustix::io::fcntl_setfd(&inherited_file, rustix::io::FdFlags::empty())?;
+            control_lock(&inherited_file, F_SETLK, F_WRLCK, 0..1).map(drop)
+        };
+        // SAFETY: `lock_file` makes only system calls.
+        let mut child =
+            unsafe { command.pre_exec(lock_file) }.stdin(std::process::Stdio::piped()).spawn().unwrap();
+        assert_eq!(get_errno(control_lock(&remote, F_SETLK, F_WRLCK, 0..1)), EAGAIN);
+        // The lease moves to the storage servers.
+        remote.write_all_at(&[1], 0).unwrap();
+        let mapping = Mapping::new(&file, PAGE_SIZE);
+        mapping.store_byte(0, 2);
+        let pause = pause_storage_servers(cluster);
+        wait_until("the page is dropped", || mapping.count_cached_pages() == 0);
+        child.kill().unwrap();
+        wait_until("the killed child exits", || child.try_wait().unwrap().is_some());
+        drop(pause);
+        wait_until("the lock is released", || control_lock(&remote, F_SETLK, F_WRLCK, 0..1).is_ok());
+        assert_eq!(read_content(&remote)[0], 2);
+    });
+}
+
+#[test]
+fn signal_ends_a_lock_wait_behind_a_release_in_a_metadata_outage() {
+    crate::workers::run_with_mounts(1, "defaults", |cluster| {
+        let [holder, file] = [0, 0].map(|mount_index| cluster.open_file(mount_index, "file"));
+        control_lock(&holder, F_SETLK, F_WRLCK, 0..1).unwrap();
+        // This conflicts with the wait, even if a replica answers once more after its SIGSTOP.
+        control_lock(&file, F_OFD_SETLK, F_WRLCK, 1..2).unwrap();
+        let replicas = cluster.list_nodes(NodeKind::Metadata).unwrap();
+        replicas.iter().for_each(|node| cluster.pause_node(*node).unwrap());
+        // After its timeout, the `close` leaves the release running.
+        drop(holder);
+        let waiter = spawn_blocked_thread(libc::SYS_fcntl, move || {
+            (control_lock(&file, F_SETLKW, F_WRLCK, 0..2), file)
+        });
+        interrupt_thread(waiter.id);
+        wait_until("the wait ends", || waiter.handle.is_finished());
+        replicas.iter().for_each(|node| cluster.resume_node(*node).unwrap());
+        assert_eq!(get_errno(waiter.handle.join().unwrap().0), libc::EINTR);
     });
 }
