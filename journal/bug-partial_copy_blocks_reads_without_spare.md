@@ -1,4 +1,4 @@
-# Without a spare domain, reads of partial copies wait (open)
+# Without a spare domain, reads of partial copies wait
 
 **Found by.** An independent tester (a model).
 
@@ -8,8 +8,10 @@ reads of intact bytes waited. After its removal they still waited, where they ha
 
 **Cause.** A read-only write set needs a complete member, so no failover is planned.
 
-**Fix.** Only the regression is fixed: a route with a lost member reports no partial copy, so calls fail as before. One attempt allowed a
-read-only write set of an incomplete member if the object is damaged or has no complete copy. That passed an in-memory test, which failed
-without it. It was left out because later epochs must fence that member, and there was no time for a review or a run on real processes.
+**Fix.** An incomplete member may form a read-only write set if the object is damaged, or if no remaining replica is complete.
+The fencing rules are unchanged.
 
-**Test.** `lost_bytes_give_an_error_after_the_removal_of_a_partial_copy_without_a_spare`, and the expected-failure test `partial_copy_blocks_reads_without_spare`.
+**Test.** Seen failing without the fix: `a_partial_copy_serves_its_intact_bytes_without_a_spare`. The regression has
+`lost_bytes_give_an_error_after_the_removal_of_a_partial_copy_without_a_spare`.
+
+**Cost.** As with a complete lone copy, later epochs must fence that member. If it fails before the other server returns, reads wait for it.

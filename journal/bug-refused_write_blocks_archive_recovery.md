@@ -6,6 +6,6 @@
 
 **Cause.** `plan_write` unseals a file with a lost object, which makes the copy dirty.
 
-**Open.** No fix was built. The leader could refuse such a change before its commit.
+**Fix.** That of [the failed `touch`](bug-failed_touch_blocks_intact_stripes.md), with the same cost.
 
-**Test.** The expected-failure test `refused_write_blocks_archive_recovery`.
+**Test.** Seen failing without the fix: `a_failed_write_keeps_the_other_objects_and_the_archive_copy`, and the same for a truncate.

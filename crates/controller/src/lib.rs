@@ -14,6 +14,7 @@
 
 mod archive;
 mod background;
+mod barrier_check;
 mod barrier_pause;
 mod controller;
 mod history_budget;
@@ -24,6 +25,7 @@ mod routes;
 mod scheduler;
 mod verification;
 
+pub use barrier_check::BarrierCause;
 pub use barrier_pause::compute_barrier_pause;
 pub use controller::{Controller, LayoutLocks, OwnerLookup};
 pub use options::ControllerOptions;

@@ -34,10 +34,7 @@ pub fn build_route(cluster: &ClusterMap, object: &ObjectRecord) -> Route {
         primary: cluster.get_location(object.get_primary()),
         is_damaged: !object.damaged_ranges.is_empty(),
         is_lost: is_object_lost || is_history_lost,
-        // Without a spare domain, no failover would end the wait for a lost member.
-        has_partial_copy: is_history_lost
-            && !is_object_lost
-            && object.list_members().all(|member| !cluster.is_lost(member.target)),
+        has_partial_copy: is_history_lost && !is_object_lost,
         is_full: false,
         is_read_only: object.write_set.is_read_only(),
     }

@@ -6,8 +6,8 @@ use std::ops::Range;
 
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::command::shard::{GroupPlan, ShardChange};
-use stripefs_controller_state::record::FileRecord;
-use stripefs_layout::TargetId;
+use stripefs_controller_state::record::{FileRecord, MigrationIntent};
+use stripefs_layout::{Coding, Placement, Striping, TargetId};
 use stripefs_protocol::metadata::{FileError, MetadataError};
 
 use super::placement::{Candidates, Load};
@@ -160,6 +160,39 @@ pub fn can_add_copies(cluster: &ClusterMap, record: &FileRecord, added_count: u8
             target.inspect(|&target| load.reserve_space(target, required_bytes)).is_some()
         })
     })
+}
+
+/// Fails if `intent` has a placement whose pool would cost the file a copy, or could not take its first write.
+pub fn check_requested_pool(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    intent: &MigrationIntent,
+    min_copies: u8,
+) -> Result<(), String> {
+    if intent.get_placement().is_none() {
+        return Ok(());
+    }
+    let count_domains = |striping: &Striping| {
+        cluster
+            .get_spread(&Placement { pool: striping.placement.pool.clone(), ..Placement::default() })
+            .domain_count
+    };
+    let current = record.get_striping();
+    let requested = intent.change_striping(&current).map_err(|error| error.to_string())?;
+    let (domain_count, copy_count) = (count_domains(&requested), usize::from(requested.copy_count));
+    let required_count = match requested.coding {
+        Coding::Fixed(geometry) => geometry.get_fragment_count(),
+        _ => min_copies.into(),
+    };
+    if record.objects.is_empty() && domain_count < required_count {
+        Err(format!(
+            "the file's writes need {required_count} failure domains, and the pool has {domain_count}"
+        ))
+    } else if domain_count < copy_count.min(count_domains(&current)) {
+        Err(format!("{copy_count} copies need as many failure domains, and the pool has {domain_count}"))
+    } else {
+        Ok(())
+    }
 }
 
 pub fn has_draining_target(cluster: &ClusterMap, components: &[(u16, Vec<Vec<TargetId>>)]) -> bool {

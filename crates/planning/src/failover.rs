@@ -129,7 +129,7 @@ impl FailoverPlanner<'_> {
             .filter(|draft| !has_slow_source || self.has_whole_history(draft))
             .or_else(|| self.create_draft(object, failures, true))?;
         let is_read_only = draft.count_copies() < min_copies;
-        if is_read_only && !self.has_whole_history(&draft) {
+        if is_read_only && !self.can_serve_reads(&draft) {
             return None;
         }
         if draft.replacements.is_empty() || !draft.kept.is_empty() {
@@ -189,6 +189,20 @@ impl FailoverPlanner<'_> {
 
     fn has_whole_history(&self, draft: &Draft) -> bool {
         draft.kept.iter().any(|replica| self.cluster.is_complete(draft.object, replica))
+    }
+
+    /// Returns whether a read-only `draft` is useful. Later epochs must fence it, so a copy that is still catching up
+    /// does not take over from a complete one that may return.
+    fn can_serve_reads(&self, draft: &Draft) -> bool {
+        let object = draft.object;
+        // A copy that was rebuilt from a damaged one never becomes complete.
+        let may_be_partial = !object.damaged_ranges.is_empty()
+            || !object
+                .replicas
+                .iter()
+                .any(|replica| replica.is_complete && !self.cluster.is_lost(replica.target));
+        self.has_whole_history(draft)
+            || (may_be_partial && draft.kept.iter().any(|replica| object.is_member(replica.id)))
     }
 
     /// Returns whether `target` can be in one write set with `peers`.

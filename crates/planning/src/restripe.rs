@@ -10,7 +10,7 @@ use stripefs_layout::{Component, Geometry, Layout, Striping, TargetId, Timestamp
 use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::storage::CopyPriority;
 
-use crate::allocation::{has_draining_target, plan_filled_component};
+use crate::allocation::{check_requested_pool, has_draining_target, plan_filled_component};
 use crate::cluster::{ClusterMap, HeadroomUse};
 use crate::groups::{choose_geometry, choose_replacement_geometry, get_group_threshold, plan_groups};
 use crate::hash::hash_pair;
@@ -216,6 +216,7 @@ pub fn plan_restripe(
             "too few of the listed storage servers, or of the pool's, are up and have space".into(),
         ));
     }
+    check_requested_pool(cluster, record, intent, min_copies).map_err(Abort)?;
     for (target, required_bytes) in planned.list_unwritten_bytes() {
         let space = cluster.get_space(target);
         if !space.has_free_space(required_bytes) {

@@ -2,6 +2,7 @@
 
 mod damaged_files;
 mod failures;
+mod lost_objects;
 
 use std::time::Duration;
 

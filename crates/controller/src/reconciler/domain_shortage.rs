@@ -10,6 +10,7 @@ use stripefs_planning::restripe::{RestripeBlocker, plan_restripe};
 use stripefs_planning::shard_moves::lacks_domains;
 use stripefs_planning::shard_repairs::is_unblocked_by_abort;
 
+use super::migration::report_drain_blocker;
 use super::{Reconciler, Step};
 
 /// The pause before a file is repacked again, in case the last repack was aborted.
@@ -30,6 +31,23 @@ impl Step<'_> {
                 .list_live_shards()
                 .any(|(_, shard)| self.cluster.is_draining(shard.location.target))
             && self.needs_narrower_groups()
+    }
+
+    /// Call if a drain has no move. Only the end of the fill then frees the frozen shards on its servers.
+    pub(super) fn report_drain_behind_fill(&self) {
+        let Some(fill) = self.record.get_fill() else { return };
+        let state = match (fill.intent.is_paused, fill.intent.bandwidth_limit) {
+            (true, _) => "is paused",
+            (false, Some(_)) => "has a bandwidth limit",
+            (false, None) => return,
+        };
+        let frozen_shards = self.record.list_live_shards().filter(|(group, _)| group.is_frozen);
+        let targets: Vec<_> = frozen_shards.map(|(_, shard)| shard.location.target).collect();
+        let reason = format!(
+            "its old shards have no destination, and stay until the end of migration {}, which {state}",
+            fill.id
+        );
+        report_drain_blocker(self, &targets, &reason);
     }
 }
 

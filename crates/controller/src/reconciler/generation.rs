@@ -17,6 +17,7 @@ use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
 use super::configure::align_to_batch;
 use super::{Reconciler, Step};
+use crate::barrier_check::{BarrierCause, check_barrier};
 use crate::barrier_pause::BarrierTimer;
 
 /// The time that writers get to report that they have closed the file.
@@ -289,6 +290,7 @@ fn record_pool_shortage(step: &Step) {
 fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<Vec<FileChange>, MetadataError> {
     let (record, min_copies) =
         (step.record, step.record.get_min_copy_count(step.controller.options.min_copies));
+    check_barrier(step.cluster, step.file, record, BarrierCause::Write)?;
     // A sealed file is cheaper to read, and a write to that object would wait anyway.
     let is_sealed = record.seal_state == SealState::Sealed || record.get_clean_copy().is_some();
     if let Some(object) = record.objects.iter().find(|object| is_sealed && object.write_set.is_read_only()) {

@@ -11,7 +11,8 @@ use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
 use stripefs_controller_state::migration::swap::is_ready_to_swap;
 use stripefs_controller_state::record::archive::ArchiveJob;
 use stripefs_controller_state::record::{FileRecord, MigrationKind, RepackCause, RunningMigration};
-use stripefs_layout::{BootTime, Coding, MigrationId, Placement, TargetId};
+use stripefs_layout::{BootTime, MigrationId, TargetId};
+use stripefs_planning::allocation::check_requested_pool;
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::moves::{has_missing_moves, is_small_file, plan_moves, plan_swap};
 use stripefs_planning::shard_moves::lacks_domains;
@@ -116,6 +117,8 @@ impl Reconciler {
             if plan.has_moves() {
                 self.admit_migration(step, None, &intent, plan);
                 return None;
+            } else if plan.blocked_targets.is_empty() {
+                step.report_drain_behind_fill();
             }
         }
         let queued = step.first_queued_migration.clone();
@@ -129,7 +132,10 @@ impl Reconciler {
         if intent.get_placement().is_some_and(|placement| lacks_domains(cluster, record, placement)) {
             return Some(MigrationChange::RepackInstead(id));
         }
-        if let Some(reason) = intent.get_placement().and_then(|placement| check_first_write(step, placement))
+        // A file without objects has no move that could fail.
+        if record.objects.is_empty()
+            && let Err(reason) =
+                check_requested_pool(cluster, record, &intent, step.controller.options.min_copies)
         {
             return Some(MigrationChange::Abort { id, reason });
         }
@@ -306,19 +312,6 @@ impl Reconciler {
 fn is_recovery_queued(step: &Step) -> bool {
     let job = step.first_queued_migration.as_ref().and_then(|(_, intent)| intent.get_archive_job());
     job == Some(&ArchiveJob::Release) && step.record.is_damaged() && step.record.get_clean_copy().is_some()
-}
-
-/// Returns why a file without objects, which has no move that could fail, could not be written with `placement`.
-fn check_first_write(step: &Step, placement: &Placement) -> Option<String> {
-    let required_count = match step.record.get_striping().coding {
-        Coding::Fixed(geometry) => geometry.get_fragment_count(),
-        _ => step.controller.options.min_copies.into(),
-    };
-    let pool = Placement { servers: Vec::new(), ..placement.clone() };
-    let domain_count = step.cluster.get_spread(&pool).domain_count;
-    (step.record.objects.is_empty() && domain_count < required_count).then(|| {
-        format!("the file's writes need {required_count} failure domains, and the pool has {domain_count}")
-    })
 }
 
 pub(super) fn list_source_targets(record: &FileRecord) -> Vec<TargetId> {

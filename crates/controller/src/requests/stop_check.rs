@@ -7,10 +7,11 @@ use stripefs_controller_state::record::tables::{FILES, TARGET_REPLICAS};
 use stripefs_controller_state::record::{
     FileRecord, GroupRecord, ObjectRecord, Replica, ShardLocation, ShardRecord,
 };
-use stripefs_layout::{Epoch, FileId, Placement, ReplicaId, TargetId};
+use stripefs_layout::{Coding, Epoch, FileId, Placement, ReplicaId, Striping, TargetId, Timestamp};
 use stripefs_planning::availability::{get_shard_state, is_offline, list_live_groups};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::failover::list_unfenced_write_sets;
+use stripefs_planning::groups::choose_geometry;
 use stripefs_planning::object_sizes::ObjectSizes;
 use stripefs_planning::placement::Candidates;
 use stripefs_planning::trust::{awaits_comparison, can_fence_write_set};
@@ -70,11 +71,30 @@ impl Controller {
                 })
             {
                 check.blockers.push((FileId::ROOT, StopBlocker::TooFewWitnesses));
+            } else if check.next.is_none()
+                && blocks_new_objects(&cluster, &stopped, controller.options.min_copies)
+            {
+                check.blockers.push((FileId::ROOT, StopBlocker::TooFewDomainsForNewObjects));
             }
             Ok(check)
         })
         .await
     }
+}
+
+/// Returns whether the stop ends a pool's ability to take the writes of files without objects, which no target lists.
+fn blocks_new_objects(cluster: &ClusterMap, stopped: &BTreeSet<TargetId>, min_copies: u8) -> bool {
+    let pools = stopped.iter().map(|&target| cluster.get_server(target).record.pool.clone());
+    BTreeSet::from_iter(pools.chain([None])).into_iter().any(|pool| {
+        let placement = Placement { pool, ..Placement::default() };
+        let mut record = FileRecord::new(&Striping::default(), Timestamp::default());
+        record.set_geometry(choose_geometry(cluster, Coding::Automatic, &placement, false));
+        let required_count = usize::from(record.get_min_copy_count(min_copies));
+        let candidates = Candidates::new(cluster, &placement, 0, false);
+        let spare = candidates.list_targets(0).filter(|target| !stopped.contains(target));
+        cluster.compute_spread(spare).domain_count < required_count
+            && cluster.compute_spread(candidates.list_targets(0)).domain_count >= required_count
+    })
 }
 
 /// Returns whether every codeword of `group` stays decodable. A moving shard needs all of its locations.

@@ -74,7 +74,7 @@ fn check_time_changes(inode: &Inode, user: &User, changes: &AttributeChanges) ->
     }
 }
 
-fn check_changes(inode: &Inode, request: &SetAttributes) -> Result<()> {
+pub(crate) fn check_changes(inode: &Inode, request: &SetAttributes) -> Result<()> {
     let SetAttributes { user, changes, .. } = request;
     if let Some(size) = changes.size {
         require_condition(!inode.is_directory(), FileError::IsDirectory)?;

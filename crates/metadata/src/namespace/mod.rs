@@ -20,7 +20,7 @@ mod rename;
 mod unlink;
 
 pub(crate) use acl_changes::set_acl;
-pub(crate) use attributes::{get_attributes, set_attributes, set_striping};
+pub(crate) use attributes::{check_changes, get_attributes, set_attributes, set_striping};
 pub(crate) use create::{create_file, create_root, link_file};
 pub(crate) use directory::{StoredEntry, find_entry};
 pub(crate) use extended_attributes::{

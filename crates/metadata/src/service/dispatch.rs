@@ -373,6 +373,7 @@ impl Leader {
         let changes_objects = request.changes.size.is_some() || request.changes.modification_time.is_some();
         if changes_objects {
             self.barrier_pauses.wait_for_pause(&self.runtime, file).await;
+            Box::pin(self.check_barrier(&request)).await?;
         }
         let mut old_inode = None;
         if request.changes.uid.or(request.changes.gid).is_some() {

@@ -3,6 +3,7 @@
 mod administration;
 mod admission;
 mod backups;
+mod barrier_check;
 mod barrier_pauses;
 mod deadlines;
 mod dispatch;

@@ -17,7 +17,7 @@ use tokio::sync::{OnceCell, OwnedRwLockWriteGuard, RwLock};
 use super::{Leader, MAX_WAIT};
 use crate::failure::Result;
 use crate::state::Change;
-use crate::state::tables::REPLIES;
+use crate::state::replies::has_reply;
 
 /// The truncates that share one closure of a gate and one fence.
 #[derive(Default)]
@@ -71,8 +71,7 @@ impl Leader {
         file: FileId,
         id: RequestId,
     ) -> Result<Option<Arc<TruncateBatch>>> {
-        let reply = self.read_applied_rows(move |view| Ok(REPLIES.get_row(view, &(id.client, id.number))?));
-        if reply.await?.is_some() {
+        if self.read_applied_rows(move |view| has_reply(view, id)).await? {
             return Ok(None);
         }
         let batch = self.truncate_gates.close_gate(file).await;

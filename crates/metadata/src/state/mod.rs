@@ -3,7 +3,7 @@
 pub(crate) mod file_locks;
 pub(crate) mod lock_index;
 pub(crate) mod open_files;
-mod replies;
+pub(crate) mod replies;
 pub(crate) mod retentions;
 pub(crate) mod sessions;
 pub(crate) mod tables;

@@ -46,6 +46,10 @@ pub(crate) enum RequestState {
     Answered(Reply),
 }
 
+pub(crate) fn has_reply(view: &dyn View, id: RequestId) -> Result<bool> {
+    Ok(REPLIES.get_row(view, &(id.client, id.number))?.is_some())
+}
+
 pub(crate) fn get_request_state(view: &dyn View, id: RequestId) -> Result<RequestState> {
     let record = CLIENTS.get_row(view, &id.client)?.unwrap_or_default();
     let RequestId { client, number, .. } = id;

@@ -105,7 +105,7 @@ pub struct Target {
     is_stalled_alone: bool,
     /// The tick since which the target has been unavailable.
     outage_tick: Option<u64>,
-    /// The length of the same outage under earlier leaders and registrations.
+    /// The length of the same outage under earlier leaders, and before short returns of its server.
     earlier_outage_ticks: u64,
     /// The referenced replicas that remain, while the target is drained or repaired.
     evacuation_count: Option<u64>,

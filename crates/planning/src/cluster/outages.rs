@@ -1,4 +1,4 @@
-//! Times the outage of each target, across changes of the leader and restarts of its server.
+//! Times the outage of each target, across changes of the leader and short returns of its server.
 
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ impl ClusterMap {
                 server.heartbeat_count > 0 && tick - server.regular_since_tick >= RECOVERY_TICKS;
             if is_available && has_recovered && target.health == DiskHealth::Healthy {
                 target.earlier_outage_ticks = 0;
+            } else if is_available && let Some(outage_ticks) = target.count_outage_ticks(tick) {
+                target.earlier_outage_ticks = outage_ticks;
             }
             target.outage_tick = (!is_available).then(|| target.outage_tick.unwrap_or(tick));
             let remaining_ticks = self.grace_ticks.saturating_sub(target.earlier_outage_ticks);

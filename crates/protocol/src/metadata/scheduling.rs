@@ -152,6 +152,9 @@ pub enum StopBlocker {
     /// Reported for the root directory.
     #[error("too few storage servers would remain for a new metadata leader to verify its state")]
     TooFewWitnesses,
+    /// Reported for the root directory.
+    #[error("too few failure domains of a pool would remain for writes to new, empty or released files")]
+    TooFewDomainsForNewObjects,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

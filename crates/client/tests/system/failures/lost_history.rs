@@ -346,3 +346,35 @@ async fn create_file_with_lost_object(cluster: &Cluster) -> Client {
     destroy_servers(cluster, &client, &replicas[..2]).await;
     client
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_partial_copy_serves_its_intact_bytes_without_a_spare() {
+    for (is_source_replaced, is_sealed) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut cluster = Cluster::start_sized(2, Default::default(), |_, _| {}).await;
+        let (client, _) = cluster.start_client(WaitPolicy::Forever);
+        let (writer, index) = rebuild_from_corrupt_copy(&mut cluster, &client).await;
+        if is_source_replaced {
+            cluster.restart_server(index, MemoryStore::new(101)).await;
+            sleep_seconds(20).await;
+        }
+        writer.write_at(0, create_data(2, 1)).await.unwrap();
+        if is_sealed {
+            writer.close().await.unwrap();
+            sleep_seconds(20).await;
+        }
+        let connect = cluster.disconnect_server(get_address(index as u8 + 1));
+        sleep_seconds(5).await;
+        let (reader, _) = cluster.start_client(WaitPolicy::Timeout);
+        let file = reader.open_path(ROOT, "/file", &OpenOptions::for_reading()).await.unwrap();
+        let read_intact_bytes =
+            async || file.read_at(0, 1 + UNIT as usize).await.map(|data| list_runs(&data));
+        assert_eq!(read_intact_bytes().await, Ok(vec![(2, 1), (1, UNIT)]));
+        assert!(file.read_at(8 * UNIT - 1, 1).await.is_err());
+
+        connect();
+        sleep_seconds(20).await;
+        assert_eq!(read_intact_bytes().await, Ok(vec![(2, 1), (1, UNIT)]));
+        open_striped(&reader, 1).await.write_at(8 * UNIT - 1, create_data(1, 1)).await.unwrap();
+        assert_eq!(read_runs(&file).await, [(2, 1), (1, 8 * UNIT - 1)]);
+    }
+}

@@ -276,3 +276,31 @@ async fn a_repack_ends_although_each_fragment_takes_longer_than_a_generation() {
     assert!(setup.count_shard_bytes(6..11) >= CODED_BYTES);
     file.assert_content().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_names_the_limited_or_paused_restripe_that_it_waits_for() {
+    let setup = Setup::start(6).await;
+    let file = setup.seal_file(setup.create_file(0..6).await).await;
+    let administration = setup.client.get_administration();
+    let change = StripingChange { coding: Some(Coding::Disabled), ..StripingChange::default() };
+    let id = administration
+        .start_conversion(file.file.get_id(), change, Placement::default(), Some(1))
+        .await
+        .unwrap();
+    wait_until("the fill runs", async || setup.get_report(id).await.phase == MigrationPhase::Filling).await;
+    administration
+        .call(SetServerState { servers: vec![ServerId(0)], state: ServerState::Draining })
+        .await
+        .unwrap();
+    for state in ["has a bandwidth limit", "is paused"] {
+        let expected = format!("migration {id}, which {state}");
+        let is_reported = async || {
+            setup.get_status().await.servers[0]
+                .drain_blocker
+                .as_ref()
+                .is_some_and(|text| text.ends_with(&expected))
+        };
+        wait_until("the status names the restripe", is_reported).await;
+        set_pause(&setup, Some(vec![id]), true).await;
+    }
+}

@@ -1,7 +1,9 @@
 //! A migration's placement applies to all data at its swap, and to none before.
 
 use stripefs_layout::StripingChange;
-use stripefs_protocol::metadata::{CancelMigration, MigrationCause, PauseMigrations};
+use stripefs_protocol::metadata::{
+    CancelMigration, CheckServerStop, MigrationCause, PauseMigrations, StopBlocker,
+};
 
 use super::*;
 
@@ -275,5 +277,56 @@ async fn an_empty_file_does_not_move_to_a_pool_in_which_it_cannot_be_written() {
             "{phase:?}"
         );
         file.write_unit(0, 1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_migration_enters_a_pool_with_too_few_domains_for_the_copies_or_the_code() {
+    let code = Coding::Fixed(Geometry { data_count: 2, parity_count: 2 });
+    for (coding, copy_count, is_written, is_restripe, required_count) in [
+        (Coding::Disabled, 3, true, true, 3),
+        (Coding::Disabled, 3, false, false, 3),
+        (Coding::Automatic, 2, false, true, 2),
+        (code, 3, false, true, 4),
+    ] {
+        for new_count in [required_count - 1, required_count] {
+            let setup = start_pools(4, new_count, 0).await;
+            let striping =
+                Some(Striping { placement: select_pool("old"), coding, copy_count, ..Striping::default() });
+            let options = OpenOptions { striping, ..OpenOptions::for_creating(0o644) };
+            let file = setup.client.open_path(ROOT, "/file", &options).await.unwrap();
+            let file = CodedFile { file, values: Mutex::new(vec![0]) };
+            if is_written {
+                file.write_unit(0, 1).await;
+            }
+            let id = if is_restripe {
+                let (administration, change) = (setup.client.get_administration(), StripingChange::default());
+                administration
+                    .start_conversion(file.file.get_id(), change, select_pool("new"), None)
+                    .await
+                    .unwrap()
+            } else {
+                setup.start_migration(&file, select_pool("new"), None).await
+            };
+            let phase = setup.wait_for_migration(id).await;
+            let is_refused =
+                matches!(&phase, MigrationPhase::Aborted { reason } if reason.contains("failure domains"));
+            assert!(
+                if new_count < required_count { is_refused } else { phase == MigrationPhase::Finished },
+                "{phase:?}"
+            );
+            file.write_unit(0, 2).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_is_refused_if_it_blocks_the_first_writes_in_a_pool() {
+    for (new_count, expects_refusal) in [(1, false), (2, true), (3, false)] {
+        let setup = start_pools(4, new_count, 0).await;
+        let request = CheckServerStop { servers: vec![stripefs_layout::ServerId(4)], after: None };
+        let check = setup.client.get_administration().call(request).await.unwrap();
+        let expected = expects_refusal.then_some((FileId::ROOT, StopBlocker::TooFewDomainsForNewObjects));
+        assert_eq!(check.blockers, Vec::from_iter(expected));
     }
 }

@@ -255,3 +255,20 @@ async fn a_crash_loop_does_not_restart_the_delay_of_a_rebuild() {
         assert_eq!(setup.count_shard_bytes([6]) > 0, expects_rebuild);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn short_returns_without_a_restart_do_not_restart_the_delay_of_a_rebuild() {
+    for (uptime_seconds, expects_rebuild) in [(2, true), (40, false)] {
+        let setup =
+            Setup::start_with(7, |options| options.controller.repair_grace_period = Duration::from_secs(20))
+                .await;
+        let _file = setup.seal_file(setup.create_file(0..6).await).await;
+        for _ in 0..5 {
+            let reconnect = setup.disconnect_server(0);
+            sleep_seconds(8).await;
+            reconnect();
+            sleep_seconds(uptime_seconds).await;
+        }
+        assert_eq!(setup.count_shard_bytes([6]) > 0, expects_rebuild);
+    }
+}

@@ -1,0 +1,60 @@
+//! Keeps a sealed file sealed while one of its objects cannot commit a generation.
+//!
+//! A committed barrier cannot be undone. If that object never returns, it would make the other objects unreadable and
+//! the archive copy dirty, although the call that began it has failed.
+
+use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState};
+use stripefs_layout::FileId;
+use stripefs_planning::cluster::ClusterMap;
+use stripefs_planning::failover::{is_object_lost, list_unfenced_write_sets};
+use stripefs_protocol::metadata::MetadataError;
+
+use crate::Controller;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BarrierCause {
+    Write,
+    Truncate { size: u64 },
+    TimeChange,
+}
+
+fn is_object_unreachable(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
+    list_unfenced_write_sets(cluster, object)
+        .any(|write_set| !object.list_replicas(write_set).any(|member| cluster.is_reachable(member.target)))
+}
+
+/// Fails with `ObjectLost` or `Unavailable` if the barrier would wait for an object that has no reachable copy.
+pub(crate) fn check_barrier(
+    cluster: &ClusterMap,
+    file: FileId,
+    record: &FileRecord,
+    cause: BarrierCause,
+) -> Result<(), MetadataError> {
+    let needs_check = match record.get_clean_copy() {
+        // `KeepTotals` ends the barrier of a time change without the lost objects.
+        Some(_) => cause != BarrierCause::TimeChange,
+        None => record.seal_state == SealState::Sealed,
+    };
+    if !needs_check {
+        return Ok(());
+    }
+    // Lost frozen objects are freed after their fill, which a truncate to 0 ends.
+    let needs_frozen_objects =
+        record.are_frozen_objects_read() && cause != BarrierCause::Truncate { size: 0 };
+    let mut objects = record.objects.iter().filter(|object| needs_frozen_objects || object.freeze.is_none());
+    if let Some(object) = objects.clone().find(|object| is_object_lost(cluster, object)) {
+        Err(MetadataError::ObjectLost { file, object: object.id })
+    } else if let Some(object) = objects.find(|object| is_object_unreachable(cluster, object)) {
+        Err(MetadataError::Unavailable(format!("object {} has no reachable copy", object.id)))
+    } else {
+        Ok(())
+    }
+}
+
+impl Controller {
+    /// Call before the proposal of a command that starts a barrier. Accepts a `file` without a record.
+    pub fn check_barrier(&self, file: FileId, cause: BarrierCause) -> Result<(), MetadataError> {
+        let Ok(record) = self.load_file(file) else { return Ok(()) };
+        check_barrier(&self.cluster.read(), file, &record, cause)
+    }
+}
