@@ -8,5 +8,6 @@
 detects the failure has the same effect.
 
 **Fix.** None was built. Only the lost object knows whether it has extended the file, so a seal without it would record a guessed size.
+Postponing the seal would not help: while the writer kept the file open, `stat` and `open` on another mount got `EIO` too.
 
 **Test.** The expected-failure test `open_file_loses_intact_stripes`.
