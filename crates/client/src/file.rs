@@ -281,6 +281,7 @@ impl File {
     /// Stores the `changed` parts of `data`, which are dirty pages at `offset`, as far as the file reaches.
     ///
     /// They are durable when it returns, but it waits for no other mount. [`Self::wait_for_recalls`] does.
+    /// `elapsed_quota_wait` shortens the wait for the close of unlinked files that fill a quota.
     #[doc(hidden)]
     pub async fn write_back(
         &self,
@@ -288,6 +289,7 @@ impl File {
         data: Bytes,
         changed: Vec<Range<usize>>,
         origin: Option<PageOrigin>,
+        elapsed_quota_wait: Duration,
     ) -> Result<()> {
         let handle = self.get_writable_handle()?;
         check_range(offset, data.len() as u64)?;
@@ -299,8 +301,8 @@ impl File {
         let length = changed.iter().map(ExactSizeIterator::len).sum();
         let runs =
             changed.into_iter().map(|run| offset + run.start as u64..offset + run.end as u64).collect();
-        self.record_write(handle.file.write_back(offset, data, runs, origin, handle.lock_epoch).await)
-            .inspect(|()| self.account.record_write(length))
+        let write = handle.file.write_back(offset, data, runs, origin, handle.lock_epoch, elapsed_quota_wait);
+        self.record_write(write.await).inspect(|()| self.account.record_write(length))
     }
 
     /// Makes the sync and the close of this handle report `error`, with which a write-back through any handle failed.

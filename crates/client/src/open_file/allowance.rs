@@ -48,11 +48,13 @@ impl OpenFile {
         self.allowance.balance.lock().remaining_bytes = 0;
     }
 
-    /// Precedes a write of `write_bytes` to `ranges`, which is empty for an append.
+    /// Precedes a write of `write_bytes` to `ranges`, which is empty for an append. `elapsed_wait` counts towards
+    /// [`DELETION_TIMEOUT`].
     pub(super) async fn charge_write(
         self: &Arc<Self>,
         write_bytes: u64,
         ranges: &[Range<u64>],
+        elapsed_wait: Duration,
     ) -> Result<()> {
         let revision = self.context.sessions.get_quota_revision();
         // A client that has taken over a session knows no revision until its first renewal.
@@ -85,7 +87,7 @@ impl OpenFile {
             return Ok(());
         }
         // Boxed to keep this rare path out of every write's future.
-        Box::pin(self.wait_for_permission(write_bytes, ranges, renewal_guard.is_some())).await
+        Box::pin(self.wait_for_permission(write_bytes, ranges, elapsed_wait, renewal_guard.is_some())).await
     }
 
     fn get_session_lease(&self) -> Option<(SessionId, BootTime)> {
@@ -96,6 +98,7 @@ impl OpenFile {
         self: &Arc<Self>,
         mut write_bytes: u64,
         ranges: &[Range<u64>],
+        elapsed_wait: Duration,
         is_renewal: bool,
     ) -> Result<()> {
         if !ranges.is_empty() {
@@ -110,7 +113,7 @@ impl OpenFile {
             }
         }
         let runtime = &self.context.runtime;
-        let deadline = runtime.get_boot_time() + DELETION_TIMEOUT;
+        let deadline = runtime.get_boot_time() + DELETION_TIMEOUT.saturating_sub(elapsed_wait);
         loop {
             match self.request_allowance(write_bytes, false, is_renewal).await? {
                 QuotaDecision::Granted { .. } => return Ok(()),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -56,7 +57,7 @@ impl OpenFile {
             return Ok(Some(offset));
         }
         let length = data.data.len() as u64;
-        self.charge_write(length, &[]).await?;
+        self.charge_write(length, &[], Duration::ZERO).await?;
         let view = self.get_view();
         let known_size = view.get_known_size();
         // The only object of a file knows the size itself.

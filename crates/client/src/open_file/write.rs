@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::ops::Range;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -47,7 +48,7 @@ impl OpenFile {
         lock_epoch: LockEpoch,
     ) -> Result<()> {
         let range = offset..offset + data.len() as u64;
-        self.charge_write(data.len() as u64, std::slice::from_ref(&range)).await?;
+        self.charge_write(data.len() as u64, std::slice::from_ref(&range), Duration::ZERO).await?;
         let view = self.get_writable_view(range.clone()).await?;
         let recovered_pieces = self.list_recovered_pieces(&range);
         if !recovered_pieces.is_empty() {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
@@ -47,6 +48,7 @@ struct DirtyPages {
     data: Bytes,
     origin: Option<PageOrigin>,
     lock_epoch: LockEpoch,
+    elapsed_quota_wait: Duration,
     /// Another client may have overwritten the stores, so each write is preceded by a comparison.
     is_late: AtomicBool,
     has_discarded_stores: AtomicBool,
@@ -154,9 +156,11 @@ impl WriteBack<'_> {
     }
 
     /// A merge also stores the holes between its runs.
-    async fn charge_groups(&self, groups: &[(ObjectId, Runs)]) -> Result<()> {
+    async fn charge_groups(&self, groups: &[(ObjectId, Runs)], elapsed_wait: Duration) -> Result<()> {
         let spans = Vec::from_iter(groups.iter().map(|(_, runs)| get_span(runs)));
-        self.file.charge_write(spans.iter().map(|span| span.end - span.start).sum(), &spans).await
+        self.file
+            .charge_write(spans.iter().map(|span| span.end - span.start).sum(), &spans, elapsed_wait)
+            .await
     }
 
     /// Merges the runs of each stripe unit into `part_count` writes, and returns those that were not stored.
@@ -177,12 +181,14 @@ impl WriteBack<'_> {
                     .map(|group| (object, Runs::from_iter(group.iter().map(|piece| piece.range.clone())))),
             );
         }
-        match self.charge_groups(&groups).await {
+        let (runtime, elapsed_wait) = (&self.file.context.runtime, self.pages.elapsed_quota_wait);
+        let start_time = runtime.get_boot_time();
+        match self.charge_groups(&groups, elapsed_wait).await {
             Err(Error::File(FileError::QuotaExceeded)) if groups.len() < pieces.len() => {
                 let split_group =
                     |(object, runs): (_, Runs)| runs.into_iter().map(move |run| (object, vec![run]));
                 groups = groups.into_iter().flat_map(split_group).collect();
-                self.charge_groups(&groups).await?;
+                self.charge_groups(&groups, elapsed_wait + (runtime.get_boot_time() - start_time)).await?;
             }
             result => result?,
         }
@@ -215,9 +221,18 @@ impl OpenFile {
         runs: Runs,
         origin: Option<PageOrigin>,
         lock_epoch: LockEpoch,
+        elapsed_quota_wait: Duration,
     ) -> Result<()> {
         let (is_late, has_discarded_stores) = Default::default();
-        let pages = DirtyPages { offset, data, origin, lock_epoch, is_late, has_discarded_stores };
+        let pages = DirtyPages {
+            offset,
+            data,
+            origin,
+            lock_epoch,
+            elapsed_quota_wait,
+            is_late,
+            has_discarded_stores,
+        };
         let (mut runs, mut conflict_count, mut part_count) = (merge_ranges(runs), 0, 1);
         while !runs.is_empty() {
             let (mut view, mut overflows) = (self.get_view(), Vec::new());

@@ -24,6 +24,7 @@ mod old_state;
 mod own_changes;
 mod page_leases;
 mod paths;
+mod quotas;
 mod rebalance;
 mod restripe;
 mod scale;

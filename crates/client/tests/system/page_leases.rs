@@ -47,9 +47,15 @@ impl PageCache for Kernel {
                     while content.lock().is_truncating {
                         sleep(INVALIDATION_TIME).await;
                     }
-                    file.write_back(0, data.clone(), Vec::from_iter(Some(0..data.len())), None)
-                        .await
-                        .unwrap();
+                    file.write_back(
+                        0,
+                        data.clone(),
+                        Vec::from_iter(Some(0..data.len())),
+                        None,
+                        Duration::ZERO,
+                    )
+                    .await
+                    .unwrap();
                 }
                 content.lock().page = None;
             }
@@ -205,7 +211,7 @@ async fn a_write_back_waits_for_no_other_mount_but_a_sync_does() {
     let (_writer, _, reader) = start_writer_and_mount(&cluster).await;
     let mount = Mount::start(&cluster).await;
     reader.link.set_interceptor(|_| Fault::Refuse);
-    let write_back = mount.file.write_back(0, create_data(2, 20), vec![5..8, 8..20], None);
+    let write_back = mount.file.write_back(0, create_data(2, 20), vec![5..8, 8..20], None, Duration::ZERO);
     assert!(measure_duration(write_back).await < PROMPT_REPLY_TIME);
     assert!(reader.content.lock().page.is_some());
     mount.file.sync_data().await.unwrap();
@@ -234,7 +240,11 @@ async fn scattered_bytes_take_one_write_that_keeps_a_concurrent_change() {
         sleep(PROMPT_REPLY_TIME).await;
         writer.write_at(1, create_data(3, 1)).await
     };
-    tokio::try_join!(mount.file.write_back(0, create_data(2, UNIT), runs, None), write_between_runs).unwrap();
+    tokio::try_join!(
+        mount.file.write_back(0, create_data(2, UNIT), runs, None, Duration::ZERO),
+        write_between_runs
+    )
+    .unwrap();
     let mut expected = [2, 0].repeat(1000);
     expected[1] = 3;
     assert_eq!(writer.read_at(0, 2000).await.unwrap(), expected);
@@ -677,7 +687,7 @@ async fn a_late_write_back_keeps_a_later_write_and_reports_the_discarded_store()
         let write_back = async {
             sleep(SILENCE_TIMEOUT + PROMPT_REPLY_TIME + Duration::from_secs(delay)).await;
             mount.link.clear_interceptor();
-            mount.file.write_back(0, create_data(2, 8), vec![0..2, 4..6], Some(origin)).await
+            mount.file.write_back(0, create_data(2, 8), vec![0..2, 4..6], Some(origin), Duration::ZERO).await
         };
         // The first byte of the write equals the original one.
         let results = tokio::join!(writer.write_at(0, Bytes::from_static(&[1, 3])), write_back);
@@ -696,13 +706,13 @@ async fn scattered_bytes_in_a_copied_overflow_take_one_write() {
         |request| matches!(request, Request::Storage(StorageRequest::Mutate(call)) if call.operation.is_uncompared_write_back()),
     );
     let runs = (0..1000).map(|index| 2 * index..2 * index + 1).collect();
-    mount.file.write_back(UNIT, create_data(2, 2000), runs, None).await.unwrap();
+    mount.file.write_back(UNIT, create_data(2, 2000), runs, None, Duration::ZERO).await.unwrap();
     assert_eq!(mount.file.read_at(UNIT, 2000).await.unwrap(), [2, 1].repeat(1000));
     assert_eq!(write_count.load(Relaxed), 1);
     // A hole may be an uncopied overflow, so these runs are not merged.
     mount.file.punch_hole(UNIT..UNIT + 2000).await.unwrap();
     let runs = (0..100).map(|index| 2 * index..2 * index + 1).collect();
-    mount.file.write_back(UNIT, create_data(3, 200), runs, None).await.unwrap();
+    mount.file.write_back(UNIT, create_data(3, 200), runs, None, Duration::ZERO).await.unwrap();
     assert_eq!(mount.file.read_at(UNIT, 200).await.unwrap(), [3, 0].repeat(100));
     assert_eq!(write_count.load(Relaxed), 101);
 }
@@ -757,7 +767,13 @@ async fn concurrent_late_write_backs_do_not_evict_each_others_watches() {
     });
     let write_back = |offset| {
         let origin = PageOrigin { data: create_data(1, 1), loss_count: None };
-        mount.file.write_back(offset, create_data(2, 1), Vec::from_iter(Some(0..1)), Some(origin))
+        mount.file.write_back(
+            offset,
+            create_data(2, 1),
+            Vec::from_iter(Some(0..1)),
+            Some(origin),
+            Duration::ZERO,
+        )
     };
     futures::future::try_join_all((0..COUNT as u64).map(write_back)).await.unwrap();
     assert_eq!((read_runs(&mount.file).await, watch_count.load(Relaxed)), (vec![(2, COUNT as u64)], COUNT));

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use rustix::time::{ClockId, clock_gettime};
-use stripefs_client::{Attributes, Bytes, Error, File};
+use stripefs_client::{Attributes, Bytes, Error, File, FileError};
 use stripefs_protocol::page_lease::WHOLE_FILE;
 use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
 use tokio::sync::{Notify, Semaphore};
@@ -21,6 +21,7 @@ use super::page_copies::list_changes;
 use super::{KernelInode, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
+use crate::inspection::{Thread, has_file_lease};
 
 /// Bounds the time from the reply for one page to the request for the next, within one invalidation.
 const SERIAL_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
@@ -50,6 +51,7 @@ pub(super) struct WriteBacks {
     permits: Option<Arc<Semaphore>>,
     /// The latest failure of a soft mount's attempt to store unreachable pages.
     last_timeout: Option<(Instant, Error)>,
+    last_quota_refusal_time: Option<Instant>,
     started_count: u64,
     running_count: usize,
 }
@@ -64,6 +66,13 @@ impl WriteBacks {
     fn find_timeout_since(&self, arrival_time: Instant) -> Option<Error> {
         let (failure_time, error) = self.last_timeout.as_ref()?;
         (arrival_time + UNREACHABLE_TIMEOUT <= *failure_time).then(|| error.clone())
+    }
+
+    /// Returns how long a write-back had been queued when a quota last refused another. The closes that preceded its
+    /// arrival had that time to be reported, so the write-backs of one `msync` share one timeout.
+    fn get_elapsed_quota_wait(&self, arrival_time: Instant) -> Duration {
+        self.last_quota_refusal_time
+            .map_or(Duration::ZERO, |time| time.saturating_duration_since(arrival_time))
     }
 
     /// Returns whether the page at `offset` may continue an invalidation, which sends each dirty page after the reply
@@ -130,12 +139,20 @@ impl KernelInode {
     async fn start_bulk_write_back(self: Arc<Self>, offset: u64) {
         let end = self.pages.lock().copies.find_end(offset, BULK_WRITE_BACK_PAGE_COUNT);
         if let Some(end) = end
+            && !self.has_file_lease().await
             && let Ok(call) = self.build_passive_call().await
         {
             // After a failure the invalidation writes the pages back itself.
             _ = self.context.connection.start_write_back(call, offset..end).await;
         }
         self.pages.lock().write_backs.is_starting_bulk_write_back = false;
+    }
+
+    /// Returns whether a program has an `F_SETLEASE` write lease, which the mount's own open would break.
+    async fn has_file_lease(&self) -> bool {
+        // The kernel grants one only to a file's sole open file description.
+        let Some(opener) = self.state.lock().find_sole_opener() else { return false };
+        has_file_lease(Thread(opener), self.context.connection.secret_directory.device, self.file).await
     }
 
     /// Returns whether pages of `range` have outlasted their lease. A new worker starts its sweeps before that.
@@ -246,9 +263,11 @@ impl KernelInode {
         let timeout = self.pages.lock().write_backs.find_timeout_since(arrival_time);
         let result = match timeout {
             Some(error) => Err(error),
-            None => self.store_changes(offset, &data).await.inspect_err(|error| {
+            None => self.store_changes(offset, &data, arrival_time).await.inspect_err(|error| {
                 if matches!(error, Error::Unreachable { .. }) {
                     self.pages.lock().write_backs.last_timeout = Some((Instant::now(), error.clone()));
+                } else if matches!(error, Error::File(FileError::QuotaExceeded)) {
+                    self.pages.lock().write_backs.last_quota_refusal_time = Some(Instant::now());
                 }
             }),
         };
@@ -268,7 +287,12 @@ impl KernelInode {
         Err(to_errno(error))
     }
 
-    async fn store_changes(&self, offset: u64, data: &Bytes) -> stripefs_client::Result<()> {
+    async fn store_changes(
+        &self,
+        offset: u64,
+        data: &Bytes,
+        arrival_time: Instant,
+    ) -> stripefs_client::Result<()> {
         let mut closed_handle: Option<Arc<OpenFile>> = None;
         loop {
             let (handles, origin) = {
@@ -280,7 +304,8 @@ impl KernelInode {
                 return Err(Error::Closed);
             }
             let changes = list_changes(&origin.data, data);
-            match handle.file.write_back(offset, data.clone(), changes, Some(origin)).await {
+            let elapsed_wait = self.pages.lock().write_backs.get_elapsed_quota_wait(arrival_time);
+            match handle.file.write_back(offset, data.clone(), changes, Some(origin), elapsed_wait).await {
                 // The kernel has released this handle meanwhile.
                 Err(Error::Closed) => closed_handle = Some(handle.clone()),
                 result => return result,
@@ -322,6 +347,7 @@ impl KernelInode {
         }
         // Unlike an invalidation, this keeps the pages that a program has pinned for I/O.
         let sync_pages = async {
+            (!self.has_file_lease().await).then_some(())?;
             let call = self.build_passive_call().await.ok()?;
             self.context.connection.sync_pages(call).await.ok()
         };
@@ -346,5 +372,19 @@ impl KernelInode {
             pages.persistent_state.clear_unrecalled_range(&self.context.store);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_write_backs_that_precede_a_refusal_share_its_wait() {
+        let (start_time, second) = (Instant::now(), Duration::from_secs(1));
+        let write_backs =
+            WriteBacks { last_quota_refusal_time: Some(start_time + 4 * second), ..WriteBacks::default() };
+        assert_eq!(write_backs.get_elapsed_quota_wait(start_time + second), 3 * second);
+        assert_eq!(write_backs.get_elapsed_quota_wait(start_time + 5 * second), Duration::ZERO);
     }
 }

@@ -273,45 +273,6 @@ fn mapped_overwrites_between_holes_succeed_at_a_full_quota() {
 }
 
 #[test]
-fn a_closed_orphan_refuses_no_write_to_another_orphan() {
-    let cluster = start_limited_cluster();
-    let [old_file, new_file] = ["tree/old", "tree/new"].map(|name| {
-        let file = cluster.open_file(0, name);
-        fs::remove_file(cluster.get_path(0, name)).unwrap();
-        file
-    });
-    old_file.write_all_at(&vec![1; 15 * MIB], 0).unwrap();
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            // This stands for the delay of the close's report, which a test cannot control.
-            std::thread::sleep(std::time::Duration::from_millis(300));
-            drop(old_file);
-        });
-        new_file.write_all_at(&vec![1; 4 * MIB], 0).unwrap();
-    });
-}
-
-#[test]
-fn a_closed_orphan_refuses_no_rename() {
-    let cluster = start_limited_cluster();
-    let [source, destination] = ["new", "tree/file"].map(|name| cluster.get_path(0, name));
-    fs::write(&source, vec![1; 10 * MIB]).unwrap();
-    fs::write(&destination, vec![1; 10 * MIB]).unwrap();
-    assert_eq!(get_usage(&cluster, "mnt/0/tree"), [10 * MIB, 1]);
-    fs::remove_file(&destination).unwrap();
-    fs::rename(&source, &destination).unwrap();
-}
-
-#[test]
-fn a_rename_is_not_charged_for_a_destination_that_was_just_closed() {
-    let cluster = start_limited_cluster();
-    let [source, destination] = ["new", "tree/file"].map(|name| cluster.get_path(0, name));
-    fs::write(&source, vec![1; 10 * MIB]).unwrap();
-    fs::write(&destination, vec![1; 10 * MIB]).unwrap();
-    fs::rename(&source, &destination).unwrap();
-}
-
-#[test]
 fn a_rename_counts_the_open_files_of_its_destination() {
     let cluster = start_limited_cluster();
     let [outside, inside] = ["large", "tree/empty"].map(|name| cluster.get_path(0, name));

@@ -79,7 +79,10 @@ async fn a_write_that_lacks_its_last_16_bytes_keeps_its_code() {
 async fn a_write_back_is_coded_and_does_not_extend_the_file() {
     let (test, data) = (CodedFile::start(6, 1).await, create_pattern(1, 3 * UNIT));
     test.file.set_size(2 * UNIT).await.unwrap();
-    test.file.write_back(0, data.clone(), Vec::from_iter(Some(0..data.len())), None).await.unwrap();
+    test.file
+        .write_back(0, data.clone(), Vec::from_iter(Some(0..data.len())), None, Duration::ZERO)
+        .await
+        .unwrap();
     assert_eq!(test.count_coded_bytes().await, 2 * UNIT);
     test.assert_content(&data[..2 * UNIT as usize]).await;
 }
