@@ -282,6 +282,7 @@ impl Filesystem for Dispatcher {
         flags: WriteFlags, open_flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyWrite,
     ) {
         let (record, runner) = (self.file_system.record_running_write(handle), self.runner.clone());
+        self.buffers.mark_recorded(request);
         let (length, appends) = (data.len() as u32, open_flags.0 & libc::O_APPEND != 0);
         let is_direct = open_flags.0 & libc::O_DIRECT != 0;
         let write = WriteRequest { handle, offset, data: Bytes::copy_from_slice(data), flags, appends, is_direct };

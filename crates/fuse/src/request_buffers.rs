@@ -17,6 +17,7 @@ use stripefs_handover::Store;
 use crate::device::RequestHeader;
 
 const FORGET_OPCODE: u32 = 2;
+const WRITE_OPCODE: u32 = 16;
 const RELEASE_OPCODE: u32 = 18;
 const FLUSH_OPCODE: u32 = 25;
 const RELEASEDIR_OPCODE: u32 = 29;
@@ -32,26 +33,28 @@ thread_local! {
 }
 
 /// A request that a session thread of an earlier worker has read last. It may have been performed.
-pub(crate) enum ClosingRequest {
+pub(crate) enum LastRequest {
+    Write(FileHandle),
     Flush(FileHandle, LockOwner),
     Release(FileHandle),
     ReleaseDirectory(FileHandle),
 }
 
-pub(crate) fn list_closing_requests(store: &Store) -> io::Result<Vec<ClosingRequest>> {
+fn decode_request((bytes, recorded_id): (&[u8; 64], &AtomicU64)) -> Option<LastRequest> {
     // `fuse_in_header` has 40 bytes, and the arguments begin with the handle.
-    let decode_request = |(bytes, recorded_id): (&[u8; 64], &AtomicU64)| {
-        let get_field = |index: usize| u64::from_ne_bytes(bytes.as_chunks().0[index]);
-        let handle = FileHandle(get_field(5));
-        match u32::from_ne_bytes(bytes.as_chunks().0[1]) {
-            FLUSH_OPCODE if get_field(1) != recorded_id.load(Ordering::SeqCst) => {
-                Some(ClosingRequest::Flush(handle, LockOwner(get_field(7))))
-            }
-            RELEASE_OPCODE => Some(ClosingRequest::Release(handle)),
-            RELEASEDIR_OPCODE => Some(ClosingRequest::ReleaseDirectory(handle)),
-            _ => None,
-        }
-    };
+    let get_field = |index: usize| u64::from_ne_bytes(bytes.as_chunks().0[index]);
+    let (handle, is_recorded) =
+        (FileHandle(get_field(5)), get_field(1) == recorded_id.load(Ordering::SeqCst));
+    match u32::from_ne_bytes(bytes.as_chunks().0[1]) {
+        WRITE_OPCODE if !is_recorded => Some(LastRequest::Write(handle)),
+        FLUSH_OPCODE if !is_recorded => Some(LastRequest::Flush(handle, LockOwner(get_field(7)))),
+        RELEASE_OPCODE => Some(LastRequest::Release(handle)),
+        RELEASEDIR_OPCODE => Some(LastRequest::ReleaseDirectory(handle)),
+        _ => None,
+    }
+}
+
+pub(crate) fn list_last_requests(store: &Store) -> io::Result<Vec<LastRequest>> {
     Ok(store
         .read_request_pages()?
         .iter()
@@ -108,7 +111,8 @@ impl RequestBuffers {
         Ok(())
     }
 
-    /// Hides the calling thread's `FLUSH` from the next worker, whose repetition could release later locks.
+    /// Hides the calling thread's `FLUSH` or `WRITE` from the next worker, which could otherwise release later locks
+    /// or report a completed write as aborted.
     pub(crate) fn mark_recorded(&self, request: &Request) {
         if let Some(index) = PAGE_INDEX.get() {
             self.store.get_header().recorded_request_ids[index]
@@ -144,5 +148,20 @@ fn populate_buffer(address: usize) {
         libc::syscall(libc::SYS_madvise, start, length, libc::MADV_POPULATE_WRITE as libc::c_long);
         // Pages that were swapped out fault too.
         libc::syscall(libc::SYS_mlock, start, length);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unrecorded_write_is_recovered() {
+        let arguments = [7u64, 0, 0].map(u64::to_ne_bytes);
+        let request = RequestHeader::default().encode_request(WRITE_OPCODE, arguments.as_flattened());
+        let decode_page =
+            |recorded_id| decode_request((request.first_chunk().unwrap(), &AtomicU64::new(recorded_id)));
+        assert!(matches!(decode_page(2), Some(LastRequest::Write(FileHandle(7)))));
+        assert!(decode_page(0).is_none());
     }
 }

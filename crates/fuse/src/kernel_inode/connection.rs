@@ -139,8 +139,8 @@ impl Connection {
         .await
     }
 
-    /// Makes the kernel write back all dirty pages, and keep them.
-    pub(super) async fn sync_pages(self: &Arc<Self>, call: OwnCall) -> io::Result<()> {
+    /// Makes the kernel write back all dirty pages, and keep them. The inner result is that of the write-backs.
+    pub(super) async fn sync_pages(self: &Arc<Self>, call: OwnCall) -> io::Result<io::Result<()>> {
         let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
             | libc::SYNC_FILE_RANGE_WRITE
             | libc::SYNC_FILE_RANGE_WAIT_AFTER;
@@ -153,18 +153,23 @@ impl Connection {
         call: OwnCall,
         range: Range<u64>,
     ) -> io::Result<()> {
-        self.sync_range(call, range, libc::SYNC_FILE_RANGE_WRITE).await
+        self.sync_range(call, range, libc::SYNC_FILE_RANGE_WRITE).await?
     }
 
     /// See [`is_own_thread`] for the open.
-    async fn sync_range(self: &Arc<Self>, call: OwnCall, range: Range<u64>, flags: u32) -> io::Result<()> {
+    async fn sync_range(
+        self: &Arc<Self>,
+        call: OwnCall,
+        range: Range<u64>,
+        flags: u32,
+    ) -> io::Result<io::Result<()>> {
         let (offset, length) = (range.start as i64, (range.end - range.start) as i64);
         self.start_own_call(call, move |directory, name| {
             let file =
                 rustix::fs::openat(directory, name, rustix::fs::OFlags::NONBLOCK, rustix::fs::Mode::empty())?;
             // SAFETY: the call has no preconditions.
             let result = unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, flags) };
-            (result == 0).then_some(()).ok_or_else(io::Error::last_os_error)
+            Ok((result == 0).then_some(()).ok_or_else(io::Error::last_os_error))
         })
         .await
     }

@@ -84,6 +84,8 @@ pub(crate) struct KernelInode {
     /// The first handle creates it.
     lease: OnceLock<PageLease>,
     pages: Mutex<Pages>,
+    /// Shared by the mount's running calls of `sync_file_range`.
+    own_sync_lock: tokio::sync::RwLock<()>,
     /// The open handles that have read pages.
     page_readers: Mutex<Vec<Weak<OpenFile>>>,
     /// A task runs the steps of `state`. It changes only under the lock of `state`.
@@ -111,6 +113,7 @@ impl KernelInode {
             state_change: Notify::new(),
             lease: OnceLock::new(),
             pages: Mutex::new(Pages::new(file)),
+            own_sync_lock: Default::default(),
             page_readers: Mutex::default(),
             has_update_task: AtomicBool::new(false),
             has_lock_call: AtomicBool::new(false),

@@ -345,17 +345,27 @@ impl KernelInode {
         if !self.pages.lock().may_have_dirty_pages() {
             return;
         }
-        // Unlike an invalidation, this keeps the pages that a program has pinned for I/O.
-        let sync_pages = async {
-            (!self.has_file_lease().await).then_some(())?;
-            let call = self.build_passive_call().await.ok()?;
-            self.context.connection.sync_pages(call).await.ok()
-        };
-        if *CAN_SYNC_PAGES && Box::pin(sync_pages).await.is_some() {
+        // The task records a failure even if this request is interrupted.
+        if *CAN_SYNC_PAGES && matches!(tokio::spawn(self.clone().sync_pages()).await, Ok(Some(()))) {
             self.wait_for_deferred_pages(range).await;
         } else {
             self.invalidate_pages(range).await;
         }
+    }
+
+    /// Unlike an invalidation, this keeps the pages that a program has pinned for I/O. Returns `None` if any may be dirty.
+    async fn sync_pages(self: Arc<Self>) -> Option<()> {
+        (!self.has_file_lease().await).then_some(())?;
+        let call = self.build_passive_call().await.ok()?;
+        let _guard = self.own_sync_lock.read().await;
+        let result = self.context.connection.sync_pages(call).await.ok()?;
+        // The kernel now counts the error as reported, and hides it from descriptors that are opened later.
+        result.map_err(|error| self.record_deferred_failure(error.into())).ok()
+    }
+
+    /// Waits until the running calls of [`Self::sync_pages`] have recorded their failures.
+    pub(crate) async fn wait_for_own_syncs(&self) {
+        drop(self.own_sync_lock.write().await);
     }
 
     /// Waits until the answered write-backs are stored and recalled, and reports the failures that `file` has seen.

@@ -118,6 +118,7 @@ impl FileSystem {
     pub(crate) async fn sync(&self, handle: FileHandle) -> Result<()> {
         let open_file = self.files.get(handle)?;
         let _request = open_file.inode.begin_locked_request(LockHolder::Other);
+        open_file.inode.wait_for_own_syncs().await;
         open_file.inode.sync_write_backs(&open_file.file).await?;
         open_file.inode.take_deferred_failure()
     }

@@ -15,7 +15,7 @@ use super::open::PendingRelease;
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
-use crate::request_buffers::{ClosingRequest, list_closing_requests, mark_requests_recorded};
+use crate::request_buffers::{LastRequest, list_last_requests, mark_requests_recorded};
 
 #[derive(Serialize, Deserialize)]
 enum UnfinishedRequest {
@@ -132,11 +132,16 @@ impl FileSystem {
                 UnfinishedRequest::Release => unowned_handles.push(FileHandle(handle)),
             }
         }
-        for request in list_closing_requests(&self.store)?.into_iter().filter(|_| are_aborted) {
+        for request in list_last_requests(&self.store)?.into_iter().filter(|_| are_aborted) {
             match request {
-                ClosingRequest::Flush(handle, owner) => self.resume_lock_release(handle, owner.0),
-                ClosingRequest::Release(handle) => unowned_handles.push(handle),
-                ClosingRequest::ReleaseDirectory(handle) => _ = self.release_directory(handle),
+                LastRequest::Write(handle) => {
+                    let Ok(open_file) = self.files.get(handle) else { continue };
+                    let value = RequestRecord { handle: handle.0, request: UnfinishedRequest::AbortedWrite };
+                    open_file.aborted_write.get_or_init(|| self.store.insert(&value));
+                }
+                LastRequest::Flush(handle, owner) => self.resume_lock_release(handle, owner.0),
+                LastRequest::Release(handle) => unowned_handles.push(handle),
+                LastRequest::ReleaseDirectory(handle) => _ = self.release_directory(handle),
             }
         }
         unowned_handles.into_iter().for_each(|handle| self.resume_release(handle));

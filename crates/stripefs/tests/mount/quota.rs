@@ -336,3 +336,20 @@ fn refused_renames_share_one_wait_for_a_close() {
         start_time.elapsed().as_secs() < 2
     });
 }
+
+#[test]
+fn fsync_reports_a_failure_of_the_mounts_own_write_back() {
+    crate::workers::run_with_mounts(1, "defaults", |cluster| {
+        cluster.run_command(&format!("quota set --bytes 1K --user {}", OrdinaryUser::ID));
+        let [mut filler, file] = ["filler", "file"].map(|name| cluster.open_file(0, name));
+        wait_until("the mount knows the quota", || filler.write_all(&[1; 4096]).is_err());
+        file.set_len(4096).unwrap();
+        let mapping = Mapping::new(&file, 4096);
+        drop(file);
+        (0..4096).for_each(|offset| mapping.store_byte(offset, 1));
+        let reader = File::open(cluster.get_path(0, "file")).unwrap();
+        rustix::fs::flock(reader, rustix::fs::FlockOperation::Unlock).unwrap();
+        drop(mapping);
+        cluster.open_file(0, "file").sync_all().unwrap_err();
+    });
+}
