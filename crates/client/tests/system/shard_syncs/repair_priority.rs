@@ -215,3 +215,20 @@ async fn a_move_back_to_a_lost_server_does_not_hold_up_a_repack() {
         file.assert_content().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the read waits")]
+async fn a_file_with_a_paused_fill_is_readable_without_a_leader() {
+    let setup = Setup::start(7).await;
+    let file = setup.seal_file(setup.create_file([]).await).await;
+    let administration = setup.client.get_administration();
+    let (change, placement) = (StripingChange::default(), Placement::default());
+    let id = administration.start_conversion(file.file.get_id(), change, placement, Some(1)).await.unwrap();
+    sleep_seconds(2).await;
+    setup.pause_migrations(Some(vec![id])).await;
+    file.file.read_at(0, 1).await.unwrap();
+    sleep_seconds(300).await;
+    assert_eq!(setup.get_report(id).await.phase, MigrationPhase::Filling);
+    setup.cluster.consensus.set_leader(None, Default::default());
+    tokio::time::timeout(Duration::from_secs(5), file.assert_content()).await.expect("the read waits");
+}
