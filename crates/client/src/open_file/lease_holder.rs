@@ -22,6 +22,7 @@ use super::OpenFile;
 use super::departure::Departure;
 use super::size::MAX_CONCURRENT_STAT_COUNT;
 use crate::page_lease::{LeaseState, ObjectReplies, PageCache, PageRecall};
+use crate::retry::create_unreachable_error;
 use crate::session::LeaderLease;
 use crate::{Error, Result};
 
@@ -248,22 +249,30 @@ impl LeaseHolder {
 
     /// Ends with the client or the release. After that no step would yield, so the loop would occupy its thread.
     async fn keep_protection(self: &Arc<Self>) {
-        let mut backoff = RETRY_DELAY;
+        let context = &self.file.context;
+        let (mut backoff, mut overdue_retry) = (RETRY_DELAY, None);
         while !self.shared.lock().is_released {
-            let retry_delay = std::mem::replace(&mut backoff, RETRY_DELAY);
+            let (retry_delay, retry) = (std::mem::replace(&mut backoff, RETRY_DELAY), overdue_retry.take());
             let result = match Box::pin(self.find_leader_lease()).await {
                 Ok(true) => {
                     self.hold_at_leader().await;
                     Ok(())
                 }
                 Ok(false) if self.requires_leader() => {
-                    // A lock update that crosses a grant voids its lease, and is repeated. At a constant
-                    // interval, each repetition could cross the next grant.
-                    if self.access_state(|shared, _| !shared.has_leader_lease()) {
+                    let result = if self.access_state(|shared, _| shared.has_leader_lease()) {
+                        // This task sends no request that could time out.
+                        let mut retry = retry.unwrap_or_else(|| context.start_retry());
+                        let create_error =
+                            || create_unreachable_error("the metadata leader", "a page lease is overdue");
+                        context.record_failure(&mut retry, create_error).map(|()| overdue_retry = Some(retry))
+                    } else {
+                        // A lock update that crosses a grant voids its lease, and is repeated. At a constant
+                        // interval, each repetition could cross the next grant.
                         backoff = GRANT_BACKOFF.increase_delay(retry_delay);
-                    }
-                    self.file.context.runtime.sleep(retry_delay).await;
-                    Ok(())
+                        Ok(())
+                    };
+                    context.runtime.sleep(retry_delay).await;
+                    result
                 }
                 Ok(false) => match Box::pin(self.hold_at_coordinator()).await {
                     Err(Error::Metadata(MetadataError::ObjectLost { .. })) if self.requires_leader() => {

@@ -301,12 +301,12 @@ impl Cluster {
     }
 
     pub fn start_mount(&self) -> (Client, Arc<Link>) {
+        self.start_mount_with(WaitPolicy::Forever)
+    }
+
+    pub fn start_mount_with(&self, wait_policy: WaitPolicy) -> (Client, Arc<Link>) {
         let description = ClientDescription { mount_point: Some("/mount".into()), ..Default::default() };
-        self.connect_client(SessionOptions {
-            wait_policy: WaitPolicy::Forever,
-            description,
-            ..Default::default()
-        })
+        self.connect_client(SessionOptions { wait_policy, description, ..Default::default() })
     }
 
     fn connect_client(&self, options: SessionOptions) -> (Client, Arc<Link>) {

@@ -187,16 +187,21 @@ impl Replica {
     ) -> Result<(), ConsensusError> {
         let metrics = get_metrics(raft);
         let membership = metrics.membership_config.membership();
-        if membership.get_node(&node_id).is_some() {
-            return Ok(());
+        match membership.get_node(&node_id) {
+            Some(known) if *known != address => return Ok(()),
+            Some(_) => {}
+            None => {
+                tracing::info!(node_id, %address, "adding a metadata replica as a learner");
+                self.commit_change(raft, ChangeMembers::AddNodes([(node_id, address)].into())).await?;
+            }
         }
-        let replaced: BTreeSet<_> =
-            membership.non_write_voter_ids().filter(|id| membership.get_node(id) == Some(&address)).collect();
+        // Nodes and backups record the members' addresses, so the removal follows the addition.
+        let is_replaced = |id: &NodeId| *id != node_id && membership.get_node(id) == Some(&address);
+        let replaced: BTreeSet<_> = membership.non_write_voter_ids().filter(is_replaced).collect();
         if !replaced.is_empty() {
             self.commit_change(raft, ChangeMembers::RemoveNodes(replaced)).await?;
         }
-        tracing::info!(node_id, %address, "adding a metadata replica as a learner");
-        self.commit_change(raft, ChangeMembers::AddNodes([(node_id, address)].into())).await
+        Ok(())
     }
 
     async fn set_voters(&self, raft: &Raft, voters: BTreeSet<NodeId>) -> Result<(), ConsensusError> {

@@ -3,7 +3,7 @@
 use stripefs_consensus::{ConsensusError, ReplicatedStore};
 use stripefs_protocol::metadata::ChangeMetadataMembership::{Add, Remove};
 
-use crate::cluster::{Cluster, OBSERVATION_TIME, get_address};
+use crate::cluster::{Cluster, OBSERVATION_TIME, get_address, wait_until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_empty_disk_replaces_the_member_at_its_address_under_a_new_id() {
@@ -136,4 +136,35 @@ async fn a_removal_whose_quorum_needs_a_follower_that_flushes_nothing_is_refused
     let result = tokio::time::timeout(8 * OBSERVATION_TIME, removal).await;
     assert!(matches!(result, Ok(Err(_))), "{result:?}");
     cluster.commit_command("key=x").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_address_of_a_replaced_learner_never_leaves_the_membership() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.commit_command("key=x").await;
+    let store = cluster.stores[&0].clone();
+    let has_address = || store.list_replicas().iter().any(|replica| replica.address == get_address(1));
+    // A learner that gets no entries is not promoted.
+    cluster.network.lock().blocked_data.insert((0, 1));
+    cluster.start_replicas([1]).await;
+    tokio::select! {
+        result = store.change_membership(Add { address: get_address(1) }) => assert!(has_address(), "{result:?}"),
+        () = wait_until("the learner is a member", || has_address().then_some(())) => {}
+    }
+    cluster.crash_replicas([1]).await;
+    std::fs::remove_dir_all(cluster.get_directory(1)).unwrap();
+    cluster.network.lock().blocked_data.clear();
+    let replace_learner = async {
+        cluster.start_replicas([1]).await;
+        cluster.wait_for_membership().await;
+    };
+    let wait_for_removal = async {
+        while has_address() {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        () = replace_learner => {}
+        () = wait_for_removal => panic!("the membership lacks the learner's address"),
+    }
 }

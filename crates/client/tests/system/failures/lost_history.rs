@@ -325,6 +325,24 @@ async fn the_page_lease_of_a_sealed_file_with_a_lost_object_waits_for_a_slow_lea
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_page_lease_that_needs_an_unreachable_leader_times_out() {
+    let cluster = Cluster::start().await;
+    create_file_with_lost_object(&cluster).await;
+    for path in ["/file", "/empty"] {
+        let (mount, link) = cluster.start_mount_with(WaitPolicy::Timeout);
+        let options =
+            if path == "/file" { OpenOptions::for_reading() } else { OpenOptions::for_creating(0o644) };
+        let file = mount.open_path(ROOT, path, &options).await.unwrap();
+        let lease = file.create_page_lease(Arc::new(EmptyPageCache)).unwrap();
+        lease.acquire(PageLeaseLevel::Size).await.unwrap();
+        link.set_interceptor(|_| Fault::Refuse);
+        sleep_seconds(20).await;
+        let result = tokio::time::timeout(Duration::from_secs(8), lease.acquire(PageLeaseLevel::Pages)).await;
+        assert!(result.expect("the call hangs").unwrap_err().is_retryable());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_finds_the_end_of_a_sealed_file_whose_first_object_is_lost() {
     let cluster = Cluster::start().await;
     let client = create_file_with_lost_object(&cluster).await;
