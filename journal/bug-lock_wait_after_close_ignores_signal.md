@@ -6,8 +6,8 @@
 
 **Cause.** Only the wait at the metadata service observed the signal, not the waits that precede it.
 
-**Fix.** Those end with `EINTR` 1 s after the signal.
+**Fix.** After a signal, those check each second for [an outage](bug-timer_starves_shared_lock.md), and then end with `EINTR`.
 
 **Test.** `locks::signal_ends_a_lock_wait_behind_a_release_in_a_metadata_outage`, which failed without the fix.
 
-**Cost.** A signal can now also interrupt a wait for a shared lock whose write-back takes over 1 s without an outage.
+**Cost.** None measured.

@@ -8,6 +8,6 @@
 
 **Fix.** A request also shares the position of an equal one from another client of its session.
 
-**Test.** The metadata service's `file_locks::a_successor_in_the_same_session_keeps_the_position_of_a_waiter`.
+**Test.** The metadata service's `file_locks::a_successor_in_the_same_session_keeps_the_position_of_a_waiter`, which failed without the fix.
 
 **Cost.** None measured. If the lock becomes free before the new worker has asked, the next waiter still gets it.

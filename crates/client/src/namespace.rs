@@ -71,6 +71,12 @@ impl Client {
         self.complete_attributes(self.context.get_stored_attributes(file).await?).await
     }
 
+    /// Returns whether the metadata service does not even answer the session's renewals.
+    #[doc(hidden)]
+    pub fn is_in_outage(&self) -> bool {
+        self.context.is_in_outage()
+    }
+
     /// Waits for an outage of the metadata service, and then returns the exact size of an open file from its objects.
     #[doc(hidden)]
     pub async fn query_size_in_outage(&self, file: FileId) -> Option<u64> {

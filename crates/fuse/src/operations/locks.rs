@@ -18,8 +18,7 @@ use crate::request::Caller;
 
 /// The kernel's last offset of a lock that covers any growth of the file.
 const MAX_LOCK_OFFSET: u64 = i64::MAX as u64;
-/// Keeps a signal from failing a request for a free lock that only follows a release or a write-back.
-const INTERRUPT_GRACE_PERIOD: Duration = Duration::from_secs(1);
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn to_lock_range(first_offset: u64, last_offset: u64) -> Range<u64> {
     first_offset..if last_offset >= MAX_LOCK_OFFSET { u64::MAX } else { last_offset + 1 }
@@ -106,7 +105,13 @@ impl FileSystem {
         };
         let wait_for_interrupt = async {
             caller.wait_for_interrupt().await;
-            tokio::time::sleep(INTERRUPT_GRACE_PERIOD).await;
+            // Without an outage the preparation ends, and a periodic signal would only restart it forever.
+            loop {
+                tokio::time::sleep(OUTAGE_POLL_INTERVAL).await;
+                if self.client.is_in_outage() || open_file.inode.has_deferred_pages() {
+                    return;
+                }
+            }
         };
         let request = tokio::select! {
             biased;

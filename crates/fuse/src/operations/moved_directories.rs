@@ -9,13 +9,13 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
-use stripefs_client::{Attributes, FileId, FileKind};
+use stripefs_client::{Attributes, Error, FileError, FileId, FileKind};
 use stripefs_layout::Timestamp;
 
 use super::FileSystem;
@@ -45,6 +45,23 @@ struct KernelEntry {
     name: Box<[u8]>,
     /// That of the directory when its entry was last checked. A rename changes it.
     change_time: Timestamp,
+    /// The last move ended with [`MoveOutcome::Blocked`].
+    is_move_blocked: bool,
+}
+
+impl KernelEntry {
+    fn new(parent: FileId, name: &[u8]) -> Self {
+        Self { parent, name: name.into(), change_time: Timestamp::default(), is_move_blocked: false }
+    }
+}
+
+/// Unless a move is complete, the kernel keeps its entry until another lookup of the new name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MoveOutcome {
+    Complete,
+    /// Other calls held the old parent's lock or the rename lock, for which the kernel does not wait.
+    Blocked,
+    Failed,
 }
 
 #[derive(Default)]
@@ -82,8 +99,13 @@ pub(super) fn open_by_id(mount: BorrowedFd, file: FileId) -> io::Result<OwnedFd>
 
 /// The call changes the thread's working directory.
 fn resolve_new_path(mount: BorrowedFd, components: &[PathComponent]) -> io::Result<()> {
-    let ancestor = open_by_id(mount, components.first().ok_or(io::ErrorKind::InvalidInput)?.parent)?;
     let path = PathBuf::from_iter(components.iter().map(|component| OsStr::from_bytes(&component.name)));
+    resolve_path(mount, components.first().ok_or(io::ErrorKind::InvalidInput)?.parent, &path)
+}
+
+/// The call changes the thread's working directory.
+fn resolve_path(mount: BorrowedFd, ancestor: FileId, path: &Path) -> io::Result<()> {
+    let ancestor = open_by_id(mount, ancestor)?;
     let flags = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
     Ok(rustix::fs::openat2(ancestor, path, OFlags::PATH, Mode::empty(), flags).map(drop)?)
 }
@@ -112,7 +134,7 @@ impl FileSystem {
         let (directory, mut state) = (attributes.file, self.directory_entries.lock());
         *state.lookup_counts.entry(directory).or_default() += 1;
         if state.entries.get(&directory).map_or(!state.has_unknown_entries, |entry| entry.parent == parent) {
-            let entry = KernelEntry { parent, name: name.into(), change_time: attributes.change_time };
+            let entry = KernelEntry { change_time: attributes.change_time, ..KernelEntry::new(parent, name) };
             state.entries.insert(directory, entry);
         } else if can_move_entries(caller) {
             let component = PathComponent { parent, name: name.into(), directory };
@@ -140,7 +162,7 @@ impl FileSystem {
     /// Precedes the reply to a rename, after which the kernel moves its entry without a lookup.
     pub(super) fn record_local_rename(&self, directory: FileId, parent: FileId, name: &[u8]) {
         if let Some(entry) = self.directory_entries.lock().entries.get_mut(&directory) {
-            *entry = KernelEntry { parent, name: name.into(), change_time: Timestamp::default() };
+            *entry = KernelEntry::new(parent, name);
         }
     }
 
@@ -157,13 +179,29 @@ impl FileSystem {
             let result = self.client.look_up_inexact(&caller.get_user(), *parent, name).await;
             Ok(result.is_ok_and(|attributes| attributes.file == *directory).then(|| path.clone()))
         };
-        if Box::pin(self.move_entry(caller, verify_path)).await
-            && let Some(old_entry) = old_entry.filter(|entry| !entry.name.is_empty())
-        {
-            Box::pin(
-                self.move_entry(caller, async { Ok(self.find_exchanged_directory(caller, old_entry).await) }),
-            )
-            .await;
+        let outcome = Box::pin(self.move_entry(caller, verify_path, true)).await;
+        match (outcome, old_entry.filter(|entry| !entry.name.is_empty())) {
+            (MoveOutcome::Complete, Some(old_entry)) => {
+                let find_move = async { Ok(self.find_exchanged_directory(caller, old_entry).await) };
+                Box::pin(self.move_entry(caller, find_move, true)).await;
+            }
+            (MoveOutcome::Blocked, Some(old_entry)) => {
+                _ = tokio::time::timeout(MOVE_TIMEOUT, Box::pin(self.drop_old_entry(caller, old_entry)))
+                    .await;
+            }
+            _ => {}
+        }
+    }
+
+    /// Makes the kernel drop an entry whose name no longer exists. Unless it is in use, the new name then needs no move.
+    async fn drop_old_entry(&self, caller: &Caller, KernelEntry { parent, name, .. }: KernelEntry) {
+        let result = self.client.look_up_inexact(&caller.get_user(), parent, &name).await;
+        if let Err(Error::File(FileError::NotFound)) = result {
+            let secret_directory = &self.context.connection.secret_directory;
+            let _reference = secret_directory.add_reference(caller.get_thread());
+            _ = secret_directory
+                .run_call(move |mount| resolve_path(mount, parent, OsStr::from_bytes(&name).as_ref()))
+                .await;
         }
     }
 
@@ -190,24 +228,24 @@ impl FileSystem {
         let old_entry = {
             let entries = &mut self.directory_entries.lock().entries;
             // No directory is its own parent.
-            let unknown_entry = KernelEntry {
-                parent: attributes.file,
-                name: Box::default(),
-                change_time: Timestamp::default(),
-            };
+            let unknown_entry = KernelEntry::new(attributes.file, b"");
             let entry = entries.entry(attributes.file).or_insert(unknown_entry);
             (entry.change_time != attributes.change_time).then(|| entry.clone())
         };
         if let Some(old_entry) = old_entry.filter(|_| can_move_entries(caller)) {
-            let find_move = Box::pin(self.find_move(caller, attributes.file, old_entry));
+            let find_move = Box::pin(self.find_move(caller, attributes.file, old_entry.clone()));
             // The next request repeats a check that has failed, as for a caller without search permission.
-            let Ok(Ok(new_path)) = tokio::time::timeout(MOVE_TIMEOUT, find_move).await else { return };
-            let has_succeeded = Box::pin(self.move_entry(caller, async { Ok(new_path) })).await;
+            let Ok(new_path) = find_move.await else { return };
+            let should_retry = !old_entry.is_move_blocked;
+            let outcome = Box::pin(self.move_entry(caller, async { Ok(new_path) }, should_retry)).await;
             let entries = &mut self.directory_entries.lock().entries;
             entries.entry(attributes.file).and_modify(|entry| {
-                entry.change_time = attributes.change_time;
+                entry.is_move_blocked = outcome == MoveOutcome::Blocked;
+                if !entry.is_move_blocked {
+                    entry.change_time = attributes.change_time;
+                }
                 // Otherwise each change of the directory would repeat a move that has timed out.
-                if !has_succeeded {
+                if outcome == MoveOutcome::Failed {
                     entry.name = Box::default();
                 }
             });
@@ -243,12 +281,14 @@ impl FileSystem {
         Ok(None)
     }
 
-    /// Returns false after a failure. The kernel then keeps its entry, until another lookup of the new name.
+    /// With `should_retry`, it repeats a blocked move until [`MOVE_TIMEOUT`].
     async fn move_entry(
         &self,
         caller: &Caller,
         find_move: impl Future<Output = stripefs_client::Result<Option<DirectoryMove>>>,
-    ) -> bool {
+        should_retry: bool,
+    ) -> MoveOutcome {
+        let mut is_blocked = false;
         let secret_directory = &self.context.connection.secret_directory;
         let run_move = async {
             let Some(new_path) = find_move.await.map_err(io::Error::other)? else { return Ok(()) };
@@ -262,22 +302,25 @@ impl FileSystem {
                 let path = new_path.clone();
                 match secret_directory.run_call(move |mount| resolve_new_path(mount, &path)).await {
                     Err(error) if error.raw_os_error() == Some(libc::ESTALE) => {
+                        is_blocked = true;
+                        if !should_retry {
+                            return Err(error);
+                        }
                         tokio::time::sleep(RETRY_INTERVAL).await
                     }
                     result => break result?,
                 }
             }
             if let Some(PathComponent { parent, name, directory }) = new_path.last() {
-                let entry =
-                    KernelEntry { parent: *parent, name: name.clone(), change_time: Timestamp::default() };
+                let entry = KernelEntry::new(*parent, name);
                 self.directory_entries.lock().entries.insert(*directory, entry);
             }
             io::Result::Ok(())
         };
         let result =
             tokio::time::timeout(MOVE_TIMEOUT, run_move).await.unwrap_or_else(|error| Err(error.into()));
-        result
-            .inspect_err(|error| tracing::debug!("cannot move the kernel's entry of a directory: {error}"))
-            .is_ok()
+        let Err(error) = result else { return MoveOutcome::Complete };
+        tracing::debug!("cannot move the kernel's entry of a directory: {error}");
+        if is_blocked { MoveOutcome::Blocked } else { MoveOutcome::Failed }
     }
 }

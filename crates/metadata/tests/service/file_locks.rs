@@ -89,7 +89,13 @@ async fn a_successor_in_the_same_session_keeps_the_position_of_a_waiter() {
         }
     };
     let release_lock = async {
-        assert_refused(predecessor_result.await, FileError::WouldBlock);
+        sleep(SECOND / 8).await;
+        // The successor cancels that request with an empty change, whose result both then return.
+        fixture
+            .call(SetFileLock { id, file: ROOT, lock: build_lock(early, Unlock, 0..1), waits: false })
+            .await
+            .unwrap();
+        predecessor_result.await.unwrap();
         sleep(SECOND * 5 / 2).await;
         set_lock(&fixture, build_flock(holder, Unlock)).await.unwrap();
     };

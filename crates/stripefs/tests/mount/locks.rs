@@ -3,10 +3,12 @@
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use libc::{EAGAIN, F_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_SETLKW, F_UNLCK, F_WRLCK};
 use rustix::fs::{FlockOperation, flock};
-use stripefs_local::NodeKind;
+use stripefs_local::{ClusterOptions, NodeKind, ServerOptions};
 
 use crate::fixture::CommandRunner;
 use crate::support::*;
@@ -197,5 +199,33 @@ fn signal_ends_a_lock_wait_behind_a_release_in_a_metadata_outage() {
         wait_until("the wait ends", || waiter.handle.is_finished());
         replicas.iter().for_each(|node| cluster.resume_node(*node).unwrap());
         assert_eq!(get_errno(waiter.handle.join().unwrap().0), libc::EINTR);
+    });
+}
+
+#[test]
+fn signal_does_not_restart_the_write_back_before_a_shared_lock() {
+    const LENGTH: usize = 40 * MIB;
+    let server = ServerOptions { bandwidth_limit: Some("16".parse().unwrap()), ..ServerOptions::default() };
+    let cluster = TestCluster::create(&ClusterOptions { server, ..ClusterOptions::default() });
+    cluster.start().unwrap();
+    run_in_parallel(1, |_| {
+        // SAFETY: this thread is new, and has no descriptors yet.
+        unsafe { crate::fixture::isolate_descriptors() };
+        let file = cluster.open_file(0, "file");
+        file.set_len(LENGTH as u64).unwrap();
+        let (mapping, thread_id) = (Mapping::new(&file, LENGTH), rustix::thread::gettid().as_raw_pid());
+        // An overloaded machine can cause an outage, in which the signal does end an attempt.
+        wait_until("the lock is granted", || {
+            crate::mappings::store_to_each_page(&mapping, LENGTH, mapping.load_byte(0).wrapping_add(1));
+            std::thread::scope(|scope| {
+                let (_sender, receiver) = mpsc::channel::<()>();
+                scope.spawn(move || {
+                    while receiver.recv_timeout(Duration::from_millis(50)) == Err(RecvTimeoutError::Timeout) {
+                        interrupt_thread(thread_id);
+                    }
+                });
+                flock(&file, FlockOperation::LockShared).is_ok()
+            })
+        });
     });
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
-use crate::support::{SharedDirectory, run_in_parallel};
-use crate::threads::run_as_user;
+use crate::support::{SharedDirectory, pause_storage_servers, run_in_parallel, wait_until};
+use crate::threads::{WaitReason, get_wait_reason, run_as_user, spawn_blocked_thread};
 use crate::workers::{REPLACE, inject_fault, run_with_cluster, run_with_mounts};
 
 #[test]
@@ -224,5 +224,39 @@ fn pending_move_does_not_revert_a_later_local_rename() {
             home.metadata().unwrap();
             assert_eq!(std::env::current_dir().unwrap().file_name().unwrap(), "final");
         });
+    });
+}
+
+#[test]
+fn directories_follow_a_rename_out_of_a_locked_parent() {
+    run_with_cluster("defaults", |cluster| {
+        for path in ["old/idle/entry", "old/job", "new"] {
+            fs::create_dir_all(cluster.get_path(0, path)).unwrap();
+        }
+        let job = fs::File::open(cluster.get_path(0, "old/job")).unwrap();
+        let file = cluster.open_file(1, "old/file");
+        std::os::unix::fs::FileExt::write_all_at(&file, b"data", 0).unwrap();
+        let pause = pause_storage_servers(cluster);
+        // One call holds the lock of `old` while its lookup waits for the file's size. The other waits for that lock.
+        let removers = [(); 2].map(|()| {
+            let path = cluster.get_path(0, "old/file");
+            spawn_blocked_thread(libc::SYS_unlinkat, move || {
+                rustix::fs::unlinkat(CWD, path, rustix::fs::AtFlags::empty())
+            })
+        });
+        wait_until("a call waits for the parent's lock", || {
+            removers.iter().any(|remover| {
+                get_wait_reason(remover.id, libc::SYS_unlinkat) == Some(WaitReason::Uninterruptible)
+            })
+        });
+        for name in ["idle", "job"] {
+            fs::rename(cluster.get_path(1, "old").join(name), cluster.get_path(1, "new").join(name)).unwrap();
+        }
+        wait_until("the new path resolves", || cluster.get_path(0, "new/idle/entry").exists());
+        job.metadata().unwrap();
+        drop(pause);
+        removers.into_iter().for_each(|remover| _ = remover.handle.join().unwrap());
+        rustix::fs::mkdirat(&job, "../result", 0o755.into()).unwrap();
+        assert!(cluster.get_path(1, "new/result").exists());
     });
 }

@@ -1,0 +1,15 @@
+# `..` stayed the old parent after a move out of a busy directory
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** Another mount moved a working directory while eight processes created and deleted files in its parent. Even after they had ended, `../result` landed there. 0.3.0 has the bug too.
+
+**Cause.** To move its entry, the kernel tries the old parent's lock, but does not wait for it. After 1 s of attempts, `check_parent` recorded the entry as checked.
+
+**Partial fix.** After a blocked move, each permission check of the directory makes one more attempt.
+
+**What remains.** `..` is the old parent for as long as every attempt finds that lock held.
+
+**Tests.** `moved_directories::directories_follow_a_rename_out_of_a_locked_parent`, and the expected-failure test `locked_parent_keeps_old_parent`.
+
+**Cost.** A search for the new path for each of those checks, until the entry has moved.

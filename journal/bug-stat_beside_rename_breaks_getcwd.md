@@ -1,0 +1,12 @@
+# A `stat` beside a rename on the same mount makes `getcwd` fail (open)
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** While another process called `stat` on a working directory's old name, `getcwd` gave `ENOENT` after 7 to 10% of its renames. 0.3.0 has the bug too.
+
+**Cause (inferred).** The kernel revalidates the old name without the parent's lock. After the mount's `ENOENT` it unhashes the entry, which has moved to the new name meanwhile.
+
+**Fix.** None was built. The mount cannot order the two threads once they have their replies. Answering with the old entry would show a name that other mounts already find removed,
+and would miss a lookup that the mount reads after the rename's reply.
+
+**Test.** The expected-failure test `stat_beside_rename_breaks_getcwd`.
