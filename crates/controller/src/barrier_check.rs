@@ -30,18 +30,17 @@ pub(crate) fn check_barrier(
     record: &FileRecord,
     cause: BarrierCause,
 ) -> Result<(), MetadataError> {
-    let needs_check = match record.get_clean_copy() {
-        // `KeepTotals` ends the barrier of a time change without the lost objects.
-        Some(_) => cause != BarrierCause::TimeChange,
-        None => record.seal_state == SealState::Sealed,
-    };
-    if !needs_check {
+    let has_clean_copy = record.get_clean_copy().is_some();
+    if !has_clean_copy && record.seal_state != SealState::Sealed {
         return Ok(());
     }
     // Lost frozen objects are freed after their fill, which a truncate to 0 ends.
     let needs_frozen_objects =
         record.are_frozen_objects_read() && cause != BarrierCause::Truncate { size: 0 };
-    let mut objects = record.objects.iter().filter(|object| needs_frozen_objects || object.freeze.is_none());
+    // `KeepTotals` ends the barrier of a time change without the lost objects.
+    let omits_lost_objects = has_clean_copy && cause == BarrierCause::TimeChange;
+    let objects = record.objects.iter().filter(|object| needs_frozen_objects || object.freeze.is_none());
+    let mut objects = objects.filter(|object| !(omits_lost_objects && is_object_lost(cluster, object)));
     if let Some(object) = objects.clone().find(|object| is_object_lost(cluster, object)) {
         Err(MetadataError::ObjectLost { file, object: object.id })
     } else if let Some(object) = objects.find(|object| is_object_unreachable(cluster, object)) {

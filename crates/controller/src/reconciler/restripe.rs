@@ -64,13 +64,18 @@ impl Reconciler {
                           add a server, or move the file with `migrate -p` alone first";
             self.set_wait_reason(WaitReason::Retry(reason.into()));
         }
-        // A partial copy never becomes complete. An automatic repack would be queued again at once.
+        // A partial copy or a lost object never becomes ready. An automatic repack would be queued again at once.
         if let Some((id, intent)) = &queued
             && intent.get_cause() == MigrationCause::Manual
-            && record.objects.iter().any(|object| build_route(cluster, object).has_partial_copy)
+            && record.objects.iter().any(|object| {
+                let route = build_route(cluster, object);
+                route.has_partial_copy
+                    || (route.is_lost && (object.freeze.is_none() || record.are_frozen_objects_read()))
+            })
         {
             let reason = NO_INTACT_SOURCE.into();
             step.changes.push(FileChange::Migration(MigrationChange::Abort { id: *id, reason }));
+            return true;
         }
         let Some((id, intent)) = queued.filter(|_| is_ready) else {
             self.restripe.seal = None;

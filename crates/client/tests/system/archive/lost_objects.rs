@@ -146,3 +146,32 @@ async fn only_a_truncate_to_zero_changes_a_file_whose_fill_has_lost_its_source()
     write_first_byte(&fixture).await.unwrap();
     assert_eq!(read_runs(&open_reader(&fixture).await).await, [(2, 1)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_time_change_in_an_outage_leaves_the_other_objects_of_an_archived_file_readable() {
+    let fixture = Fixture::start().await;
+    fixture.run_action(ArchiveAction::Archive).await.unwrap();
+    close_file(&fixture)
+        .await
+        .iter()
+        .for_each(|replica| fixture.cluster.stop_server(replica.location.address));
+    sleep_seconds(10).await;
+    set_time(&fixture, ROOT).await.unwrap_err();
+    assert_eq!(open_reader(&fixture).await.read_at(0, 1).await, Ok(create_data(1, 1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_restripe_of_a_file_with_a_lost_object_aborts_and_blocks_no_release() {
+    let fixture = Fixture::start().await;
+    fixture.run_action(ArchiveAction::Archive).await.unwrap();
+    let replicas = close_file(&fixture).await;
+    replicas.iter().for_each(|replica| fixture.cluster.stop_server(replica.location.address));
+    sleep_seconds(10).await;
+    let (administration, change) = (fixture.client.get_administration(), StripingChange::default());
+    let id = administration.start_conversion(fixture.file.get_id(), change, Placement::default(), None).await;
+    remove_servers(&fixture, &replicas).await;
+    let reason = fixture.wait_for_migration(id.unwrap()).await.unwrap_err();
+    assert!(reason.contains("no intact copy"), "{reason}");
+    fixture.run_action(ArchiveAction::Release).await.unwrap();
+    assert_eq!(read_runs(&open_reader(&fixture).await).await, [(1, SIZE)]);
+}
