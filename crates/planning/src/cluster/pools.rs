@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use stripefs_controller_state::record::rebalance::scale_bytes;
 use stripefs_layout::TargetId;
 use stripefs_protocol::metadata::ServerState;
-use stripefs_protocol::timing::NO_SPACE_TIMEOUT;
+use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
 use super::{ClusterMap, TICK_INTERVAL};
 use crate::capacity::{PoolCoding, RebuildCodes};
@@ -13,8 +13,8 @@ use crate::space::{PoolMember, PoolSpace, Reservations, TargetSpace};
 
 /// Two heartbeats, after which the reported usage reflects a swap or a deletion.
 pub const USAGE_DELAY_TICKS: u64 = 6;
-/// How long after an unlink the file's deletion is expected. It follows the report of the last close.
-const UNLINK_DELAY_TICKS: u64 = (NO_SPACE_TIMEOUT.as_millis() / TICK_INTERVAL.as_millis()) as u64;
+/// How long after an unlink the file's deletion is expected. It follows the renewal that reports the last close.
+const UNLINK_DELAY_TICKS: u64 = (3 * SESSION_POLL_INTERVAL.as_millis() / TICK_INTERVAL.as_millis()) as u64;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pool {
@@ -136,10 +136,13 @@ impl ClusterMap {
         }
     }
 
-    /// A file with data on `targets` has lost its last name.
+    /// A file with data on `targets` has lost its last name. An unlink does not extend the interval of an earlier one, and
+    /// an equal pause follows each interval. Otherwise the waits of queued writes would add up.
     pub fn record_unlink(&mut self, targets: impl IntoIterator<Item = TargetId>) {
         for target in targets.into_iter().filter_map(|target| self.targets.get(&target)) {
-            if let Some(pool) = self.pools.get_mut(&self.servers[&target.record.server].record.pool) {
+            if let Some(pool) = self.pools.get_mut(&self.servers[&target.record.server].record.pool)
+                && pool.last_unlink_tick.is_none_or(|tick| self.tick - tick >= 2 * UNLINK_DELAY_TICKS)
+            {
                 pool.last_unlink_tick = Some(self.tick);
             }
         }

@@ -55,11 +55,29 @@ async fn unlinks_of_files_that_stay_open_delay_enospc_only_until_its_timeout() {
         };
         let delayed_refusal = async {
             sleep_seconds(1).await;
-            measure_refusal().await
+            // A mount serializes appends and the batches of a write-back, so one call can wait for several refusals.
+            measure_refusal().await + measure_refusal().await + measure_refusal().await
         };
         let ((), duration) = tokio::join!(unlink_files, delayed_refusal);
         assert!(duration < Duration::from_secs(5), "has_objects={has_objects}: {duration:?}");
         sleep_seconds(4).await;
         assert!(measure_refusal().await < Duration::from_secs(1), "has_objects={has_objects}");
     }
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write has not waited for the deletion")]
+async fn a_write_waits_for_the_second_of_two_unlinks() {
+    let setup = Setup::start([16; 4]).await;
+    let [old, new] = fill_pool(&setup, false).await;
+    setup.client.unlink_file(ROOT, FileId::ROOT, b"written").await.unwrap();
+    sleep_seconds(4).await;
+    setup.client.unlink_file(ROOT, FileId::ROOT, b"old").await.unwrap();
+    let close = async {
+        sleep_seconds(1).await;
+        old.close().await
+    };
+    let (result, _) = tokio::join!(write_records(&new, 4 * MIB), close);
+    assert_ne!(result, Err(FileError::NoSpace.into()), "the write has not waited for the deletion");
 }
