@@ -196,11 +196,10 @@ impl FailoverPlanner<'_> {
     fn can_serve_reads(&self, draft: &Draft) -> bool {
         let object = draft.object;
         // A copy that was rebuilt from a damaged one never becomes complete.
-        let may_be_partial = !object.damaged_ranges.is_empty()
-            || !object
-                .replicas
-                .iter()
-                .any(|replica| replica.is_complete && !self.cluster.is_lost(replica.target));
+        let may_be_partial = !object
+            .replicas
+            .iter()
+            .any(|replica| replica.is_complete && !self.cluster.is_lost(replica.target));
         self.has_whole_history(draft)
             || (may_be_partial && draft.kept.iter().any(|replica| object.is_member(replica.id)))
     }

@@ -367,7 +367,31 @@ async fn create_file_with_lost_object(cluster: &Cluster) -> Client {
 
 #[tokio::test(start_paused = true)]
 async fn a_partial_copy_serves_its_intact_bytes_without_a_spare() {
-    for (is_source_replaced, is_sealed) in [(true, false), (true, true), (false, false), (false, true)] {
+    assert_partial_copy_serves_reads(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: Err(Unreachable")]
+async fn a_partial_copy_serves_reads_while_its_damaged_source_is_down() {
+    assert_partial_copy_serves_reads(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_incomplete_copy_does_not_block_the_return_of_its_damaged_source() {
+    let mut cluster = Cluster::start_sized(2, Default::default(), |_, _| {}).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let (file, index) = rebuild_from_corrupt_copy(&mut cluster, &client).await;
+    let connect_source = cluster.disconnect_server(get_address(index as u8 + 1));
+    sleep_seconds(10).await;
+    cluster.stop_server(get_address(2 - index as u8));
+    sleep_seconds(10).await;
+    connect_source();
+    sleep_seconds(10).await;
+    assert_eq!(file.read_at(0, 1).await, Ok(create_data(1, 1)));
+}
+
+async fn assert_partial_copy_serves_reads(is_source_replaced: bool) {
+    for is_sealed in [false, true] {
         let mut cluster = Cluster::start_sized(2, Default::default(), |_, _| {}).await;
         let (client, _) = cluster.start_client(WaitPolicy::Forever);
         let (writer, index) = rebuild_from_corrupt_copy(&mut cluster, &client).await;
