@@ -420,3 +420,24 @@ async fn assert_partial_copy_serves_reads(is_source_replaced: bool) {
         assert_eq!(read_runs(&file).await, [(2, 1), (1, 8 * UNIT - 1)]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the read hangs")]
+async fn lost_bytes_give_an_error_after_the_loss_of_the_source_of_an_unfinished_rebuild() {
+    let mut cluster = Cluster::start().await;
+    for index in 2..4 {
+        let (disk, limit) = (cluster.disks[index].recover_from_crash(0), (16 * UNIT).try_into().ok());
+        cluster.restart_server_with(index, disk, |_, options| options.bandwidth_limit = limit).await;
+    }
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = super::power_loss::create_file(&client, "/file", [0, 1], 640 * UNIT).await;
+    let replicas = get_replicas(&client, &file).await;
+    destroy_servers(&cluster, &client, &replicas[1..]).await;
+    let copied_bytes: u64 =
+        cluster.disks[2..].iter().map(|disk| stripefs_engine::Store::get_usage(&**disk).stored_bytes).sum();
+    assert!((1..639 * UNIT).contains(&copied_bytes), "copied_bytes is {copied_bytes}");
+    destroy_servers(&cluster, &client, &replicas[..1]).await;
+
+    assert_lost(&file, 639 * UNIT).await;
+    assert_eq!(client.get_administration().get_status().await.unwrap().data.damaged_file_count, 1);
+}
