@@ -6,7 +6,6 @@
 mod attribute_call;
 mod buffers;
 mod descriptor_scan;
-mod file_leases;
 mod lock_call;
 mod mappings;
 mod memory_lock;
@@ -28,7 +27,6 @@ pub(crate) use self::attribute_call::AttributeCall;
 pub(crate) use self::buffers::REQUEST_PAGE_COUNT;
 pub(crate) use self::descriptor_scan::AsynchronousInterfaces;
 use self::descriptor_scan::{find_interfaces, inspect_rings};
-pub(crate) use self::file_leases::has_file_lease;
 use self::memory_lock::inspect_address_space;
 pub(crate) use self::ring::{EntryId, RingEntry, RingScan, are_rings_enabled};
 use self::status::ThreadStatus;

@@ -85,12 +85,6 @@ impl Users {
             previous_write.into_iter().chain(previous_extension).any(is_concurrent);
     }
 
-    /// If the file has exactly one handle, returns the ID of the thread that has probably opened it (0 if unknown).
-    pub(super) fn find_sole_opener(&self) -> Option<u32> {
-        let thread_id = if let Some(Writer::Thread(id)) = self.last_opener { id } else { 0 };
-        (self.reader_count + self.appender_count + self.writer_count == 1).then_some(thread_id)
-    }
-
     pub(super) fn has_handles(&self) -> bool {
         self.reader_count > 0 || self.has_writable_handles()
     }

@@ -21,7 +21,6 @@ use super::page_copies::list_changes;
 use super::{KernelInode, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
-use crate::inspection::{Thread, has_file_lease};
 
 /// Bounds the time from the reply for one page to the request for the next, within one invalidation.
 const SERIAL_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
@@ -139,20 +138,12 @@ impl KernelInode {
     async fn start_bulk_write_back(self: Arc<Self>, offset: u64) {
         let end = self.pages.lock().copies.find_end(offset, BULK_WRITE_BACK_PAGE_COUNT);
         if let Some(end) = end
-            && !self.has_file_lease().await
             && let Ok(call) = self.build_passive_call().await
         {
             // After a failure the invalidation writes the pages back itself.
             _ = self.context.connection.start_write_back(call, offset..end).await;
         }
         self.pages.lock().write_backs.is_starting_bulk_write_back = false;
-    }
-
-    /// Returns whether a program has an `F_SETLEASE` write lease, which the mount's own open would break.
-    async fn has_file_lease(&self) -> bool {
-        // The kernel grants one only to a file's sole open file description.
-        let Some(opener) = self.state.lock().find_sole_opener() else { return false };
-        has_file_lease(Thread(opener), self.context.connection.secret_directory.device, self.file).await
     }
 
     /// Returns whether pages of `range` have outlasted their lease. A new worker starts its sweeps before that.
@@ -355,7 +346,6 @@ impl KernelInode {
 
     /// Unlike an invalidation, this keeps the pages that a program has pinned for I/O. Returns `None` if any may be dirty.
     async fn sync_pages(self: Arc<Self>) -> Option<()> {
-        (!self.has_file_lease().await).then_some(())?;
         let call = self.build_passive_call().await.ok()?;
         let _guard = self.own_sync_lock.read().await;
         let result = self.context.connection.sync_pages(call).await.ok()?;

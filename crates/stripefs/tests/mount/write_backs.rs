@@ -1,12 +1,11 @@
 //! When stores through mappings are written back, and their order against later changes.
 
 use std::collections::BTreeSet;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 use std::time::{Duration, SystemTime};
 
-use rustix::fs::{FallocateFlags, FlockOperation, fallocate, flock};
+use rustix::fs::{FallocateFlags, fallocate};
 use stripefs_local::{ClusterOptions, ServerOptions};
 
 use crate::mappings::*;
@@ -222,32 +221,4 @@ fn store_of_zero_after_an_extending_truncate_replaces_an_earlier_store() {
         drop(file.try_clone().unwrap());
     }
     assert_eq!(std::fs::read(directory.get_path(1, "file")).unwrap(), [1, 0]);
-}
-
-#[test]
-fn unlock_writes_back_stores_without_breaking_a_file_lease() {
-    const F_SETSIG: i32 = 10;
-    run_with_cluster("defaults", |cluster| {
-        for has_opener_exited in [false, true] {
-            let name = format!("file-{has_opener_exited}");
-            let open_file = || cluster.open_file(0, &name);
-            let file = if has_opener_exited {
-                std::thread::scope(|scope| scope.spawn(open_file).join().unwrap())
-            } else {
-                open_file()
-            };
-            file.write_all_at(&[1], 0).unwrap();
-            // SAFETY: these commands take an integer.
-            let control_file = |command, value: i32| unsafe { libc::fcntl(file.as_raw_fd(), command, value) };
-            // Unlike SIGIO, this signal does not end the test process.
-            assert_eq!(control_file(F_SETSIG, libc::SIGURG), 0);
-            assert_eq!(control_file(libc::F_SETLEASE, libc::F_WRLCK), 0);
-            let mapping = Mapping::new(&file, PAGE_SIZE);
-            flock(&file, FlockOperation::LockExclusive).unwrap();
-            mapping.store_byte(0, 2);
-            flock(&file, FlockOperation::Unlock).unwrap();
-            assert_eq!(control_file(libc::F_GETLEASE, 0), libc::F_WRLCK, "{name}");
-            assert_eq!(read_content(&cluster.open_file(1, &name)), [2]);
-        }
-    });
 }

@@ -271,10 +271,6 @@ impl CacheState {
         self.users.has_handles()
     }
 
-    pub(super) fn find_sole_opener(&self) -> Option<u32> {
-        self.users.find_sole_opener()
-    }
-
     pub(super) fn has_pages(&self) -> bool {
         self.users.has_pages
     }
