@@ -17,6 +17,12 @@ async fn fill_pool(setup: &Setup, has_objects: bool) -> [Arc<File>; 2] {
     [old, if has_objects { written } else { setup.create_file("new", 1, &[]).await }]
 }
 
+async fn measure_refusal(file: &File) -> Duration {
+    let start_time = Instant::now();
+    assert_eq!(write_records(file, 4 * MIB).await.unwrap_err().get_errno(), libc::ENOSPC);
+    start_time.elapsed()
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_write_waits_for_the_space_of_an_unlinked_file() {
     for (is_coded, has_objects) in [(false, false), (false, true), (true, false), (true, true)] {
@@ -42,11 +48,6 @@ async fn unlinks_of_files_that_stay_open_delay_enospc_only_until_its_timeout() {
             file.write_at(0, create_data(1, 1)).await.unwrap();
         }
         let [_old, new] = fill_pool(&setup, has_objects).await;
-        let measure_refusal = async || {
-            let start_time = Instant::now();
-            assert_eq!(write_records(&new, 4 * MIB).await.unwrap_err().get_errno(), libc::ENOSPC);
-            start_time.elapsed()
-        };
         let unlink_files = async {
             for name in &names {
                 setup.client.unlink_file(ROOT, FileId::ROOT, name.as_bytes()).await.unwrap();
@@ -56,12 +57,12 @@ async fn unlinks_of_files_that_stay_open_delay_enospc_only_until_its_timeout() {
         let delayed_refusal = async {
             sleep_seconds(1).await;
             // A mount serializes appends and the batches of a write-back, so one call can wait for several refusals.
-            measure_refusal().await + measure_refusal().await + measure_refusal().await
+            measure_refusal(&new).await + measure_refusal(&new).await + measure_refusal(&new).await
         };
         let ((), duration) = tokio::join!(unlink_files, delayed_refusal);
         assert!(duration < Duration::from_secs(5), "has_objects={has_objects}: {duration:?}");
         sleep_seconds(4).await;
-        assert!(measure_refusal().await < Duration::from_secs(1), "has_objects={has_objects}");
+        assert!(measure_refusal(&new).await < Duration::from_secs(1), "has_objects={has_objects}");
     }
 }
 
@@ -80,4 +81,27 @@ async fn a_write_waits_for_the_second_of_two_unlinks() {
     };
     let (result, _) = tokio::join!(write_records(&new, 4 * MIB), close);
     assert_ne!(result, Err(FileError::NoSpace.into()), "the write has not waited for the deletion");
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the waits for deletions have added up")]
+async fn frequent_deletions_delay_consecutive_refusals_only_once() {
+    let setup = Setup::start([16; 4]).await;
+    let names = Vec::from_iter((0..50).map(|index| format!("file-{index}")));
+    for name in &names {
+        let file = setup.create_file(name, 1, &[]).await;
+        file.write_at(0, create_data(1, 1)).await.unwrap();
+        file.close().await.unwrap();
+    }
+    let [_old, new] = fill_pool(&setup, true).await;
+    let unlink_files = async {
+        for name in &names {
+            setup.client.unlink_file(ROOT, FileId::ROOT, name.as_bytes()).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(300)).await;
+        }
+    };
+    let refusals = async { measure_refusal(&new).await + measure_refusal(&new).await };
+    let ((), duration) = tokio::join!(unlink_files, refusals);
+    assert!(duration < Duration::from_secs(5), "the waits for deletions have added up to {duration:?}");
 }
