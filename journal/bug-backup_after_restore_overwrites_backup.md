@@ -8,6 +8,10 @@
 
 **Fix.** While the IDs are ahead of the clock, the step is the time modulo ten minutes. Two histories then repeat an ID once in 600,000 times.
 
-**Test.** `successors_of_a_backup_in_the_future_differ`.
+**Second fix.** An abandoned backup could still have the highest ID, and nothing prevented an overwrite. `metadata backup` now first has the
+leader record the highest ID in its destination. A complete backup refuses any other part or manifest.
 
-**Cost.** Until the clock has caught up, an abandoned backup can have the highest ID. A restore refuses it, and the newest must then be named.
+**Tests.** `successors_of_a_backup_in_the_future_differ`, `a_backup_follows_those_in_its_destination_that_the_cluster_does_not_know` and
+`a_complete_backup_is_never_overwritten`.
+
+**Cost.** A listing and a log entry for each backup, and a read for each part. The request `RecordExistingBackups` is new.

@@ -12,7 +12,10 @@
 the last update of each earlier branch. A copy's valid length never grows within one history, so a smaller one in an earlier branch shows a
 missed truncate. The repeated restore applies it, and queues the manifest's update. A file that was written in between keeps that content.
 
-**Tests.** `a_released_file_with_an_unreadable_update_continues_in_a_new_branch`, and
+**What remains.** A missed extension or striping leaves no such proof. Taking another size for one was tried: a reviewer (a model) showed that
+this undid a later truncate back to the copy's size.
+
+**Tests.** `a_released_file_with_an_unreadable_update_continues_in_a_new_branch`, which failed with the first fix disabled, and
 `a_repeated_restore_applies_a_repaired_truncate_although_the_mode_has_changed`, which got 2,049 bytes instead of 1,024 without the second fix.
 
 **Cost.** One small object for each earlier branch of a copy.

@@ -9,7 +9,8 @@ file two copies instead of three, and exited with 0.
 
 **Fix.** A backup without the manifest queue precedes every label, so a label of the same generation supplies a released file's striping.
 
-**Test.** `a_label_of_the_same_generation_is_newer_than_a_backup_without_the_manifest_queue`.
+**Test.** `a_label_of_the_same_generation_is_newer_than_a_backup_without_the_manifest_queue`, which failed with the fix disabled.
+The steps above, with the binary of 0.3.0, now give three copies.
 
 **Cost.** None.
 

@@ -4,8 +4,11 @@
 
 **Symptom.** A released file got 2,700 bytes from a truncate after the first restore, instead of 1,000 from one after the second.
 
-**Cause.** By the source, the branch number follows only the readable labels, so the first branch's higher generations win.
+**Cause.** The branch number followed only the readable labels, so the first branch's higher generations won.
 
-**Open.** No fix was built.
+**Fix.** Each restore skips at least 2^36 epochs, and every disk knows a recent epoch. That bounds the number of restores since the backup,
+and a restore skips as many branches. A file that starts no branch skips as many ranges of 2^20 generations.
 
-**Test.** The expected-failure test `restore_reuses_branch_of_unread_update`.
+**Tests.** `a_repeated_restore_reuses_no_generation_of_an_unread_label` and `repeated_restores_are_counted_and_exhaust_no_counter`.
+
+**Cost.** None.

@@ -22,5 +22,6 @@ pass over the queue. It omits a file that a metadata restore has reported as out
 
 **Test.** `data_directory_of_every_release_opens_with_all_its_bytes_and_converts_online` waits for an update of each old manifest. After a
 truncate and `chmod` by 7b16ad1's binary and an upgrade, the file was extracted with 1 MiB and mode 600.
+With the scan disabled, that wait timed out.
 
 **Cost.** One small object for each existing copy, once. Until its turn, a copy keeps the old values.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stripefs_layout::ArchiveCopyId;
-use stripefs_protocol::archive::{ArchiveCopy, ArchiveError, ArchiveId, ChunkRun, ExtentTable};
+use stripefs_protocol::archive::{
+    AbandonedCopies, ArchiveCopy, ArchiveError, ArchiveId, ChunkRun, ExtentTable,
+};
 
 use crate::blocks::{decode_blocks, encode_blocks, get_stored_range};
 use crate::chunk::{Chunk, encode_content};
@@ -75,6 +77,23 @@ impl Archive {
             )));
         };
         decode_document::<String>(&key, &marker).map(drop)
+    }
+
+    fn get_abandoned_copies_key(&self) -> String {
+        format!("{}/abandoned-copies", self.id)
+    }
+
+    pub async fn write_abandoned_copies(&self, abandoned: AbandonedCopies) -> Result<()> {
+        let key = self.get_abandoned_copies_key();
+        self.tier.write_object(&key, encode_document(&key, &abandoned)).await
+    }
+
+    pub async fn read_abandoned_copies(&self) -> Result<Option<AbandonedCopies>> {
+        let key = self.get_abandoned_copies_key();
+        match self.read_object(&key, None, |data| decode_document(&key, data)).await {
+            Err(ArchiveError::Missing { .. }) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     pub(crate) async fn check_presence(&self) -> Result<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::backup::{BackupAction, BackupId, BackupManifest};
-use stripefs_protocol::compute_checksum;
+use stripefs_protocol::{Payload, compute_checksum};
 
 use crate::manifest::{create_corruption_error, decode_document, encode_document};
 use crate::{Result, Tier};
@@ -31,6 +31,37 @@ impl Backup {
 
     fn get_part_key(&self, index: u64) -> String {
         self.get_key(format_args!("part-{index}"))
+    }
+
+    async fn is_complete(&self) -> Result<bool> {
+        Ok(self.tier.read_object(&self.get_key(MANIFEST_NAME), None).await?.is_some())
+    }
+
+    fn create_conflict_error(&self) -> ArchiveError {
+        ArchiveError::BackupExists { directory: self.directory.clone() }
+    }
+
+    /// A complete backup accepts only a repetition of its own part.
+    async fn write_part(&self, index: u64, rows: Payload) -> Result<()> {
+        let key = self.get_part_key(index);
+        if !self.is_complete().await? {
+            self.tier.write_object(&key, rows.data).await?;
+        } else if self.tier.read_object(&key, None).await? != Some(rows.data) {
+            return Err(self.create_conflict_error());
+        }
+        self.read_part(index, rows.checksum).await.map(drop)
+    }
+
+    async fn write_manifest(&self, manifest: &BackupManifest) -> Result<()> {
+        match self.read_manifest().await {
+            Ok(Some(stored)) if stored != *manifest => return Err(self.create_conflict_error()),
+            // An earlier attempt has written it, since `write_part` has accepted every part. It may not be durable.
+            Ok(_) | Err(ArchiveError::Corrupt { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        let key = self.get_key(MANIFEST_NAME);
+        self.tier.write_object(&key, encode_document(MANIFEST_NAME, manifest)).await?;
+        self.read_manifest().await?.map(drop).ok_or(ArchiveError::Missing { key })
     }
 
     /// Returns `None` if the backup is incomplete.
@@ -80,25 +111,33 @@ impl BackupDirectory {
     pub async fn find_newest_backup(&self) -> Result<Option<(BackupId, Backup)>> {
         for id in self.list_backups().await? {
             let backup = self.get_backup(id);
-            if self.tier.read_object(&backup.get_key(MANIFEST_NAME), None).await?.is_some() {
+            if backup.is_complete().await? {
                 return Ok(Some((id, backup)));
             }
         }
         Ok(None)
     }
 
+    /// Returns the highest ID among the backups of `cluster_id` whose manifests are readable.
+    pub async fn find_highest_id(&self, cluster_id: &str) -> Result<Option<BackupId>> {
+        for id in self.list_backups().await? {
+            if let Ok(Some(manifest)) = self.get_backup(id).read_manifest().await
+                && manifest.cluster_id == cluster_id
+            {
+                return Ok(Some(manifest.backup));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Never overwrites a complete backup.
     pub async fn apply_action(&self, action: BackupAction) -> Result<()> {
         match action {
             BackupAction::WritePart { backup, index, rows } => {
-                let backup = self.get_backup(backup);
-                self.tier.write_object(&backup.get_part_key(index), rows.data).await?;
-                backup.read_part(index, rows.checksum).await.map(drop)
+                self.get_backup(backup).write_part(index, rows).await
             }
             BackupAction::WriteManifest(manifest) => {
-                let backup = self.get_backup(manifest.backup);
-                let key = backup.get_key(MANIFEST_NAME);
-                self.tier.write_object(&key, encode_document(MANIFEST_NAME, &manifest)).await?;
-                backup.read_manifest().await?.map(drop).ok_or(ArchiveError::Missing { key })
+                self.get_backup(manifest.backup).write_manifest(&manifest).await
             }
             BackupAction::Prune { retained_count, pinned } => {
                 self.prune_backups(retained_count.max(1), &pinned).await

@@ -5,11 +5,13 @@ use std::path::PathBuf;
 use std::{fs, iter};
 
 use bytes::Bytes;
-use stripefs_archive::{Archive, Manifest, get_chunk_range, open_tier};
+use stripefs_archive::{Archive, BackupDirectory, Manifest, get_chunk_range, open_tier};
 use stripefs_layout::{ArchiveCopyId, Generation, KIB, MAX_FILE_SIZE, Timestamp};
+use stripefs_protocol::Payload;
 use stripefs_protocol::archive::{
     ArchiveCopy, ArchiveError, ArchiveId, CopyLabel, FileDescription, ManifestUpdate, TierLocation,
 };
+use stripefs_protocol::backup::{BackupAction, BackupId, BackupManifest};
 use tempfile::TempDir;
 
 const CHUNK_SIZE: u64 = 256 * KIB;
@@ -287,4 +289,34 @@ async fn a_listing_has_a_replaced_directory_or_its_replacement() {
         assert_ne!(tier.list_directory("updates").await, Ok(Vec::new()));
     }
     replacer.join().unwrap();
+}
+
+#[tokio::test]
+async fn a_complete_backup_is_never_overwritten() {
+    let root = tempfile::tempdir().unwrap();
+    let tier = open_tier(&TierLocation::Directory { path: root.path().into() }).unwrap();
+    let (directory, backup) = (BackupDirectory::new(tier, String::new()), BackupId(7));
+    let build_actions = |content: &'static str| {
+        let (rows, cluster_id) = (Payload::new(content.into()), "cluster".into());
+        let manifest = BackupManifest {
+            backup,
+            cluster_id,
+            part_checksums: vec![rows.checksum],
+            metadata_addresses: Vec::new(),
+        };
+        [BackupAction::WritePart { backup, index: 0, rows }, BackupAction::WriteManifest(manifest)]
+    };
+    let [interrupted_part, _] = build_actions("interrupted");
+    for action in iter::once(interrupted_part).chain(build_actions("first")).chain(build_actions("first")) {
+        directory.apply_action(action).await.unwrap();
+    }
+    for action in build_actions("second") {
+        let expected = ArchiveError::BackupExists { directory: backup.to_string() };
+        assert_eq!(directory.apply_action(action).await, Err(expected));
+    }
+    let (_, stored) = directory.find_newest_backup().await.unwrap().unwrap();
+    let checksum = stored.read_manifest().await.unwrap().unwrap().part_checksums[0];
+    assert_eq!(stored.read_part(0, checksum).await.unwrap(), "first");
+    assert_eq!(directory.find_highest_id("cluster").await, Ok(Some(backup)));
+    assert_eq!(directory.find_highest_id("other").await, Ok(None));
 }

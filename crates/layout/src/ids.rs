@@ -102,8 +102,9 @@ pub struct Version {
 impl Generation {
     /// No file reaches this many bits without a restore of the metadata.
     const BRANCH_SHIFT: u32 = 40;
+    pub const BRANCH_LENGTH: u64 = 1 << Self::BRANCH_SHIFT;
 
-    /// Returns how often a restore of the metadata has continued the file from a state that may not have been its
+    /// Increases whenever a restore of the metadata continues the file from a state that may not have been its
     /// last. A higher generation proves newer content only within one branch.
     pub const fn get_branch(self) -> u64 {
         self.0 >> Self::BRANCH_SHIFT
@@ -111,6 +112,6 @@ impl Generation {
 
     #[must_use]
     pub const fn get_next_branch_start(self) -> Self {
-        Self(self.0 | ((1 << Self::BRANCH_SHIFT) - 1)).get_next()
+        Self(self.0 | (Self::BRANCH_LENGTH - 1)).get_next()
     }
 }

@@ -215,6 +215,8 @@ pub enum ArchiveError {
     /// the caller then repeats its own.
     #[error("the byte at {offset} is being fetched from the archive tier")]
     Fetching { offset: u64 },
+    #[error("{directory} holds another metadata backup; repeat the backup to get a new ID")]
+    BackupExists { directory: String },
 }
 
 /// Checks that a storage server can use a tier that is not configured yet.
@@ -222,6 +224,21 @@ pub enum ArchiveError {
 pub struct ProbeTier {
     pub tier: TierConfiguration,
     pub writes_marker: bool,
+}
+
+/// Like a [`ProbeTier`] that writes the marker, but first stores `abandoned` in the tier.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeReplacementTier {
+    pub tier: TierConfiguration,
+    pub abandoned: AbandonedCopies,
+}
+
+/// The last `tier configure --abandon-copies`. The new location stores it, because a backup can be older.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AbandonedCopies {
+    /// The first revision without them.
+    pub tier_revision: u64,
+    pub last_copy: ArchiveCopyId,
 }
 
 /// Copies one chunk of a sealed file to the tier. Idempotent.

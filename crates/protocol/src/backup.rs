@@ -76,6 +76,13 @@ pub enum BackupAction {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreBackup(pub BackupAction);
 
+/// Gives all later backups higher IDs than those in their destination, which a restored cluster does not know.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecordExistingBackups {
+    InTier,
+    UpTo(BackupId),
+}
+
 /// Makes a storage server apply an action to the archive tier.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AccessBackups {

@@ -58,6 +58,17 @@ pub struct ObjectInventory {
 pub enum InventoryContent {
     Object(Box<ObjectInventory>),
     Shard(ShardId),
+    /// An object whose references hold at least this many bytes.
+    CodedObject(Box<ObjectInventory>, u64),
+}
+
+impl InventoryContent {
+    pub fn get_object(&self) -> Option<&ObjectInventory> {
+        match self {
+            Self::Object(inventory) | Self::CodedObject(inventory, _) => Some(inventory),
+            Self::Shard(_) => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,8 +10,8 @@ use stripefs_layout::{
 };
 
 use crate::archive::{
-    AccessTier, ArchiveError, ChunkRun, ListChunks, ListCopies, MapCopy, ProbeTier, ReadCopy, UploadChunk,
-    UploadOutcome,
+    AccessTier, ArchiveError, ChunkRun, ListChunks, ListCopies, MapCopy, ProbeReplacementTier, ProbeTier,
+    ReadCopy, UploadChunk, UploadOutcome,
 };
 use crate::backing::{Backing, FillObject, FillStatus, MapReplica};
 use crate::backup::{AccessBackups, BackupId, FindNewestBackup};
@@ -77,6 +77,7 @@ define_requests! {
         RestoreFragment => (),
         VerifyReferences => CodewordCheck,
         LocateFragments => Vec<Option<u64>>,
+        ProbeReplacementTier => (),
     }
 }
 

@@ -80,9 +80,16 @@ fn describe_replica(store: &dyn Store, stored: StoredReplica) -> Result<Inventor
             covered.insert_range(state.committed.sequence.get_next()..state.get_last_sequence().get_next());
             let members =
                 state.write_set.iter().map(|member| (member.location.replica, member.location.target));
-            InventoryContent::Object(Box::new(ObjectInventory {
+            let info = store.get_replica_info(replica)?;
+            // The tail, and the versions that the replica lacks, may have replaced references and freed their fragments.
+            let effects =
+                state.tail.iter().filter_map(|entry| Some(entry.mutation.get_effect()?.get_range()));
+            let coded_bytes = effects.fold(info.coded_bytes, |bytes, range| {
+                bytes.saturating_sub(range.end.saturating_sub(range.start))
+            });
+            let inventory = Box::new(ObjectInventory {
                 object: identity.object,
-                label: store.get_replica_info(replica)?.file_label,
+                label: info.file_label,
                 fenced_epoch: state.fenced_epoch,
                 activated_epoch: state.activated_epoch,
                 write_set: members.collect(),
@@ -94,7 +101,12 @@ fn describe_replica(store: &dyn Store, stored: StoredReplica) -> Result<Inventor
                 size: attributes.size,
                 modification_time: attributes.modification_time,
                 needs_backing: !attributes.backed_range.is_empty(),
-            }))
+            });
+            if coded_bytes > 0 && inventory.is_complete {
+                InventoryContent::CodedObject(inventory, coded_bytes)
+            } else {
+                InventoryContent::Object(inventory)
+            }
         }
         result => InventoryContent::Shard(result?.identity.shard),
     };

@@ -398,6 +398,9 @@ impl Service for StorageServer {
             StorageRequest::ProbeTier(call) => {
                 archive::spawn_call(&self.node, call, responder, archive::probe_tier)
             }
+            StorageRequest::ProbeReplacementTier(call) => {
+                archive::spawn_call(&self.node, call, responder, archive::probe_replacement_tier)
+            }
             StorageRequest::UploadChunk(call) => {
                 let target = self.targets[call.index as usize % self.targets.len()].id;
                 self.spawn_call::<UploadChunk, _>(target, responder, |target| {

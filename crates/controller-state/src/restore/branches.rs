@@ -33,8 +33,11 @@ fn apply_missed_truncates(evidence: &FileEvidence, backup: &FileRecord) -> FileE
         if let Some(missed) = find_missed_truncate(copy, backup).cloned()
             && let (Some(label), Some((archived, _))) = (&mut copy.label, &copy.manifest)
         {
-            // Without the update, the earlier restore took the size from the copy or the backup.
-            if [archived.size, backup.size].contains(&label.size) {
+            // Without the update, the earlier restore took both lengths from the copy or the backup.
+            let backed_length = backup.backing.as_ref().map_or(backup.size, |backing| backing.length);
+            if [(archived.size, archived.size), (backup.size, backed_length)]
+                .contains(&(label.size, label.valid_length))
+            {
                 (label.size, label.modification_time) = (missed.size, missed.modification_time);
             }
             label.valid_length = missed.valid_length;
@@ -47,7 +50,8 @@ fn apply_missed_truncates(evidence: &FileEvidence, backup: &FileRecord) -> FileE
 fn omit_branch(evidence: &FileEvidence, branch: u64, backup: &FileRecord) -> FileEvidence {
     let mut evidence = evidence.clone();
     for (_, entry) in &mut evidence.replicas {
-        if let InventoryContent::Object(inventory) = &mut entry.content
+        if let InventoryContent::Object(inventory) | InventoryContent::CodedObject(inventory, _) =
+            &mut entry.content
             && inventory.label.version.0.get_branch() == branch
         {
             inventory.label = FileLabel::default();

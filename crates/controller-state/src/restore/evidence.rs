@@ -6,6 +6,7 @@ use stripefs_layout::{ArchiveCopyId, Epoch, FileId, Generation, ObjectId, Replic
 use stripefs_protocol::archive::{ArchiveCopy, CopyLabel, FileDescription};
 use stripefs_protocol::inventory::{InventoryContent, InventoryEntry, ObjectInventory};
 
+use super::MIN_SKIPPED_ID_COUNT;
 use crate::record::archive::ArchiveCounters;
 use crate::record::tables::{
     ARCHIVE_COUNTERS, COUNTERS, Counters, LAST_RETAINED_COPY, LAST_RETAINED_REPLICA,
@@ -45,14 +46,18 @@ impl FileEvidence {
     pub(super) fn list_object_replicas(
         &self,
     ) -> impl Iterator<Item = (ReplicaId, TargetId, &ObjectInventory)> {
-        self.replicas.iter().filter_map(|(target, entry)| match &entry.content {
-            InventoryContent::Object(inventory) => Some((entry.replica, *target, &**inventory)),
-            InventoryContent::Shard(_) => None,
-        })
+        self.replicas
+            .iter()
+            .filter_map(|(target, entry)| Some((entry.replica, *target, entry.content.get_object()?)))
+    }
+
+    pub(super) fn find_content(&self, replica: ReplicaId) -> Option<&InventoryContent> {
+        let index = self.replicas.binary_search_by_key(&replica, |(_, entry)| entry.replica).ok()?;
+        Some(&self.replicas[index].1.content)
     }
 
     pub(super) fn has_replica(&self, replica: ReplicaId) -> bool {
-        self.replicas.binary_search_by_key(&replica, |(_, entry)| entry.replica).is_ok()
+        self.find_content(replica).is_some()
     }
 
     pub(super) fn has_copy(&self, id: ArchiveCopyId) -> bool {
@@ -88,6 +93,27 @@ impl FileEvidence {
     }
 }
 
+/// The IDs between a backup's counters and those of the restored cluster.
+pub struct IdGap {
+    /// By the leaders and restores since the backup.
+    earlier_skipped_count: u64,
+    skipped_count: u64,
+}
+
+impl IdGap {
+    /// `highest_id` includes earlier skips. Adding them to it would double the counter in each repeated restore.
+    pub fn raise_id(&self, backup_id: u64, highest_id: u64) -> u64 {
+        backup_id
+            .saturating_add(self.earlier_skipped_count)
+            .max(highest_id)
+            .saturating_add(self.skipped_count)
+    }
+
+    pub fn get_max_earlier_restore_count(&self) -> u64 {
+        self.earlier_skipped_count / MIN_SKIPPED_ID_COUNT
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct HighestIds {
     pub file: FileId,
@@ -101,7 +127,7 @@ pub struct HighestIds {
 impl HighestIds {
     pub fn add_entry(&mut self, entry: &InventoryEntry) {
         (self.file, self.replica) = (self.file.max(entry.file), self.replica.max(entry.replica));
-        if let InventoryContent::Object(inventory) = &entry.content {
+        if let Some(inventory) = entry.content.get_object() {
             (self.epoch, self.object) =
                 (self.epoch.max(inventory.fenced_epoch), self.object.max(inventory.object));
             let summary = decode_value::<LayoutSummary>(&inventory.label.content);
@@ -110,15 +136,16 @@ impl HighestIds {
     }
 
     /// Raises the controller's counters above these IDs by `skipped_count`, which covers what has left no trace.
-    /// Returns the count for the other counters, which includes what leaders and restores have skipped since the backup.
+    /// Returns the gap for the other counters.
     pub fn raise_counters(
         &self,
         transaction: &mut dyn Transaction,
         skipped_count: u64,
-    ) -> Result<u64, StoreError> {
+    ) -> Result<IdGap, StoreError> {
         let (mut counters, mut archive) = (Counters::load(transaction)?, ArchiveCounters::load(transaction)?);
         // Every server knows a recent epoch, and each leader has skipped as many objects and replicas as epochs.
-        let skipped_count = skipped_count.saturating_add(self.epoch.0.saturating_sub(counters.last_epoch.0));
+        let earlier_skipped_count = self.epoch.0.saturating_sub(counters.last_epoch.0);
+        let gap = IdGap { earlier_skipped_count, skipped_count };
         for (last_id, highest_id) in [
             (&mut counters.last_epoch.0, self.epoch.0),
             (&mut counters.last_object.0, self.object.0),
@@ -126,12 +153,12 @@ impl HighestIds {
             (&mut counters.last_migration.0, 0),
             (&mut archive.last_copy.0, self.copy.0),
         ] {
-            *last_id = highest_id.max(*last_id).saturating_add(skipped_count);
+            *last_id = gap.raise_id(*last_id, highest_id);
         }
         COUNTERS.put_row(transaction, &(), &counters);
         ARCHIVE_COUNTERS.put_row(transaction, &(), &archive);
         LAST_RETAINED_COPY.put_row(transaction, &(), &archive.last_copy);
         LAST_RETAINED_REPLICA.put_row(transaction, &(), &self.replica);
-        Ok(skipped_count)
+        Ok(gap)
     }
 }

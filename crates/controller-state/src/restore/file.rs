@@ -8,7 +8,7 @@ use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE, Timestamp};
 use super::branches::{find_missed_truncate, select_branch};
 use super::copies::NewestCopy;
 use super::loss::DiskLoss;
-use super::objects::{FoundObject, add_objects, add_shards, find_objects};
+use super::objects::{FoundObject, add_objects, add_shards, find_objects, lacks_fragments};
 use super::{FileEvidence, RestoredDisks};
 use crate::UpdateError;
 use crate::command::retirement::forget_replicas;
@@ -134,7 +134,8 @@ fn rebuild_record(
     drop_unused_source(record, &mut objects, evidence, &loss);
     let has_replicas = objects.iter().any(|object| !object.replicas.is_empty());
     // Without the tier, nothing distinguishes a release from a deletion.
-    loss.can_hide_objects |= disks.is_tier_lost && !has_replicas;
+    let can_hide_copy = disks.can_hide_copy(record, evidence);
+    loss.can_hide_objects |= can_hide_copy && !has_replicas;
     let loss = &loss;
     let lacks_objects = objects.iter().any(|object| object.is_missing(loss) || object.lacks_versions());
     let lacks_member = |object: &&FoundObject| object.list_absent_members(evidence).next().is_some();
@@ -149,6 +150,7 @@ fn rebuild_record(
         || objects.iter().any(|object| object.may_be_outdated(evidence, loss));
     let are_objects_freed = !has_replicas || (!loss.can_hide_objects && (lacks_objects || may_be_outdated));
     let are_all_objects_gone = !has_replicas && !objects.is_empty();
+    let lacks_fragments = lacks_fragments(&objects, evidence);
     let copy = NewestCopy::find_copy(record, evidence);
     if let Some(copy) = &copy {
         let is_backing = record.is_released() && record.get_backing_copy() == Some(copy.stored.copy.id);
@@ -158,8 +160,12 @@ fn rebuild_record(
         let (replaces_record, is_current) = match copy.order {
             Some(Ordering::Greater) => (true, true),
             _ if is_backing => (false, true),
-            Some(Ordering::Equal) => (are_objects_freed || is_behind(record.generation), true),
-            None if copy.get_modification_time() == modification_time => (are_objects_freed, true),
+            Some(Ordering::Equal) => {
+                (are_objects_freed || lacks_fragments || is_behind(record.generation), true)
+            }
+            None if copy.get_modification_time() == modification_time => {
+                (are_objects_freed || lacks_fragments, true)
+            }
             Some(Ordering::Less) => (are_all_objects_gone, false),
             None => {
                 (are_objects_freed || objects.iter().any(|object| lacks_member(&object)), are_objects_freed)
@@ -171,11 +177,11 @@ fn rebuild_record(
             return Ok(if is_proven { FileOutcome::Rebuilt } else { FileOutcome::Outdated });
         }
     }
-    if !disks.is_tier_lost || record.get_backing_copy().is_none() {
+    if !can_hide_copy || record.get_backing_copy().is_none() {
         record.archive.stored = copy.map(|copy| copy.stored);
     }
     let lacks_backing = record.get_backing_copy().is_some_and(|copy| !evidence.has_copy(copy));
-    let is_copy_deleted = record.is_released() && lacks_backing && !disks.is_tier_lost;
+    let is_copy_deleted = record.is_released() && lacks_backing && !can_hide_copy;
     if (are_all_objects_gone && !loss.can_hide_objects) || is_copy_deleted {
         (record.backing, record.striping.groups) = (None, Vec::new());
         return Ok(FileOutcome::Deleted);
@@ -184,12 +190,25 @@ fn rebuild_record(
     if update.record.seal_state != SealState::Sealed || !has_replicas {
         estimate_totals(update, &objects, disks);
     }
-    let lacks_shards = add_shards(update, &summary.groups, evidence, loss);
+    let lacks_shards = add_shards(update, &summary.groups, &backup, evidence, loss) || lacks_fragments;
     Ok(match (lacks_objects || lacks_shards || lacks_backing, may_be_outdated) {
         (true, _) => FileOutcome::Damaged,
         (false, true) => FileOutcome::Outdated,
         (false, false) => FileOutcome::Rebuilt,
     })
+}
+
+/// Returns a generation above `last_found`, and above those of earlier restores whose labels are unreadable.
+fn choose_generation(
+    backup: Generation,
+    last_found: Generation,
+    earlier_restore_count: u64,
+    starts_branch: bool,
+) -> Generation {
+    let step = if starts_branch { Generation::BRANCH_LENGTH } else { SKIPPED_GENERATION_COUNT };
+    let last =
+        Generation(backup.0.saturating_add(earlier_restore_count.saturating_mul(step))).max(last_found);
+    if starts_branch { last.get_next_branch_start() } else { Generation(last.0.saturating_add(step)) }
 }
 
 /// Continues a rebuilt `record` above `generation`.
@@ -271,13 +290,9 @@ pub fn restore_file(
             let pending = PENDING_MANIFESTS.get_row(update.transaction, &file)?.unwrap_or_default();
             PENDING_MANIFESTS.put_row(update.transaction, &file, &pending);
         }
-        let last = all_evidence.find_last_generation().max(backup.generation);
-        let skipped = Generation(last.0.saturating_add(SKIPPED_GENERATION_COUNT));
-        restart_record(
-            &mut update.record,
-            if is_doubtful { last.get_next_branch_start() } else { skipped },
-            disks,
-        );
+        let last = all_evidence.find_last_generation();
+        let generation = choose_generation(backup.generation, last, disks.earlier_restore_count, is_doubtful);
+        restart_record(&mut update.record, generation, disks);
     }
     if update.record != backup {
         resume_fill(&mut update)?;

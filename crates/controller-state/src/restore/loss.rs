@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stripefs_consensus::Transaction;
-use stripefs_layout::{DEFAULT_COPY_COUNT, ServerId, TargetId};
+use stripefs_layout::{ArchiveCopyId, DEFAULT_COPY_COUNT, ServerId, TargetId};
 
+use super::FileEvidence;
 use super::membership::{create_server, create_target};
 use crate::record::tables::{SERVERS, TARGETS};
 use crate::record::{FileRecord, ServerRecord};
@@ -18,8 +19,12 @@ pub struct RestoredDisks {
     pub targets: BTreeMap<u128, TargetId>,
     /// The failure domains in which a disk with data was lost since the backup.
     pub lost_domain_count: usize,
-    /// The tier could not be listed.
+    /// The tier could not be listed, or its copies were abandoned after the backup.
     pub is_tier_lost: bool,
+    /// The copies up to this ID may be in an earlier location of the tier.
+    pub last_abandoned_copy: Option<ArchiveCopyId>,
+    /// At least the number of earlier restores since the backup, and higher than in each of them.
+    pub earlier_restore_count: u64,
     pub(super) server_count: u32,
     /// The targets that have reported, and have their ID of the earlier cluster.
     pub(super) present_targets: BTreeSet<TargetId>,
@@ -44,6 +49,13 @@ impl RestoredDisks {
     /// Returns whether a whole write set of some file may be on the missing disks.
     pub fn can_hide_objects(&self) -> bool {
         self.lost_domain_count >= DEFAULT_COPY_COUNT.into()
+    }
+
+    /// Returns whether the absence of the file's copies is no proof of its deletion.
+    pub(super) fn can_hide_copy(&self, record: &FileRecord, evidence: &FileEvidence) -> bool {
+        let is_abandoned = |copy| Some(copy) <= self.last_abandoned_copy;
+        evidence.copies.is_empty()
+            && (self.is_tier_lost || record.get_backing_copy().is_some_and(is_abandoned))
     }
 
     /// `record` is the file's newest. A disk that was lost before the backup matters only if `backup` references it.

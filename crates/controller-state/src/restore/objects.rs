@@ -186,11 +186,24 @@ pub(super) fn add_objects(
     Ok(())
 }
 
-/// Gives the groups of `update` the shards in `groups`. Returns whether a group that may have data lacks more of them
+/// Returns whether all shards together are smaller than the data that `objects` reference, which no code can decode.
+pub(super) fn lacks_fragments(objects: &[FoundObject], evidence: &FileEvidence) -> bool {
+    let coded_bytes =
+        objects.iter().filter_map(|object| match evidence.find_content(object.replicas.first()?.0)? {
+            InventoryContent::CodedObject(_, coded_bytes) => Some(*coded_bytes),
+            _ => None,
+        });
+    let shards = evidence.replicas.iter().filter(|(_, entry)| entry.content.get_object().is_none());
+    shards.map(|(_, entry)| entry.stored_bytes).fold(0, u64::saturating_add)
+        < coded_bytes.fold(0, u64::saturating_add)
+}
+
+/// Gives the groups of `update` the shards in `groups`. Returns whether a group that may have data has lost more of them
 /// than it has parities.
 pub(super) fn add_shards(
     update: &mut FileUpdate,
     groups: &[(ShardId, u8)],
+    backup: &FileRecord,
     evidence: &FileEvidence,
     loss: &DiskLoss,
 ) -> bool {
@@ -214,7 +227,9 @@ pub(super) fn add_shards(
             // Any location will do, because a sync copies what it lacks from the sources.
             let (mut sources, stored_bytes) = found.remove(&id).unwrap_or_default();
             let location = sources.pop().unwrap_or_else(|| {
-                missing_count += 1;
+                // A shard is never created while its server is down, and its fragments then go to the spare.
+                let had_data = backup.find_shard(id).is_some_and(|(_, shard)| shard.stored_bytes > 0);
+                missing_count += u8::from(had_data || loss.can_hide_objects);
                 let target = loss.use_placeholder_target(update.transaction);
                 ShardLocation { replica: update.counters.allocate_replica(), target }
             });

@@ -14,8 +14,8 @@ use stripefs_protocol::metadata::{JoinCluster, RegisterServer};
 
 use super::*;
 use crate::record::archive::StoredCopy;
-use crate::record::tables::{FILES, RETIRED_COPIES, SERVERS};
-use crate::record::{ComponentObjects, FileOwner, FileRecord, LayoutSummary};
+use crate::record::tables::{COUNTERS, Counters, FILES, RETIRED_COPIES, SERVERS};
+use crate::record::{ComponentObjects, FileOwner, FileRecord, GroupRecord, LayoutSummary};
 
 const FILE: FileId = FileId(2);
 const COPY: ArchiveCopy = ArchiveCopy { id: ArchiveCopyId(7), size: 100, chunk_size: 4096 };
@@ -48,12 +48,11 @@ fn create_summary(object_count: u16, is_new: bool) -> LayoutSummary {
 }
 
 /// Each of `replicas` belongs to object 1, and is its ID and target, its epoch, and that epoch's write set.
-fn restore_replicas(
+fn create_evidence(
     summary: &LayoutSummary,
     replicas: &[(u32, u64, [u32; 2])],
     has_copy: bool,
-    lost_domain_count: usize,
-) -> (FileOutcome, FileRecord) {
+) -> FileEvidence {
     let create_entry = |&(id, epoch, members): &(u32, u64, [u32; 2])| {
         // Each epoch has committed one version. One after a restore has continued the first version.
         let mut committed = CommittedPrefix::default();
@@ -83,10 +82,22 @@ fn restore_replicas(
         has_unreadable_update: false,
         manifest: Some((COPY, FileDescription::default())),
     };
-    let evidence = FileEvidence {
+    FileEvidence {
         replicas: replicas.iter().map(create_entry).collect(),
         copies: Vec::from_iter(has_copy.then_some(copy)),
-    };
+    }
+}
+
+fn restore_replicas(
+    summary: &LayoutSummary,
+    replicas: &[(u32, u64, [u32; 2])],
+    has_copy: bool,
+    lost_domain_count: usize,
+) -> (FileOutcome, FileRecord) {
+    restore_evidence(create_evidence(summary, replicas, has_copy), lost_domain_count)
+}
+
+fn restore_evidence(evidence: FileEvidence, lost_domain_count: usize) -> (FileOutcome, FileRecord) {
     let disks = RestoredDisks {
         lost_domain_count,
         placeholder_target: PLACEHOLDER_TARGET,
@@ -294,8 +305,14 @@ fn a_returned_object_is_no_other_history_if_it_was_replaced_before_the_earlier_r
     }
 }
 
-/// `earlier` and `newest` are each a size and a valid length. Returns those that a repeated restore uses.
-fn merge_branch_labels(backup_size: u64, earlier: (u64, u64), newest: (u64, u64)) -> (u64, u64) {
+/// `earlier` and `newest` are each a size and a valid length, and `truncate_count` is that of the newest branch.
+/// Returns those that a repeated restore uses.
+fn merge_branch_labels(
+    backup_size: u64,
+    earlier: (u64, u64),
+    newest: (u64, u64),
+    truncate_count: u64,
+) -> (u64, u64) {
     let backup =
         FileRecord { size: backup_size, ..FileRecord::new(&Striping::default(), Timestamp::default()) };
     let create_label = |generation, (size, valid_length)| CopyLabel {
@@ -307,7 +324,7 @@ fn merge_branch_labels(backup_size: u64, earlier: (u64, u64), newest: (u64, u64)
     let copy = FoundCopy {
         id: COPY.id,
         data_bytes: COPY.size,
-        label: Some(create_label(Generation(5).get_next_branch_start(), newest)),
+        label: Some(create_label(Generation(Generation::BRANCH_LENGTH + 1 + truncate_count), newest)),
         update_labels: vec![create_label(Generation(5), earlier)],
         has_unreadable_update: false,
         manifest: Some((COPY, FileDescription::default())),
@@ -319,10 +336,105 @@ fn merge_branch_labels(backup_size: u64, earlier: (u64, u64), newest: (u64, u64)
 
 #[test]
 fn a_repeated_restore_keeps_a_truncate_back_to_the_size_of_the_copy() {
-    assert_eq!(merge_branch_labels(100, (200, 100), (100, 100)), (100, 100));
+    assert_eq!(merge_branch_labels(100, (200, 100), (100, 100), 1), (100, 100));
 }
 
 #[test]
 fn a_repeated_restore_applies_a_missed_truncate_to_the_size_of_the_backup() {
-    assert_eq!(merge_branch_labels(60, (30, 30), (60, 60)), (30, 30));
+    assert_eq!(merge_branch_labels(60, (30, 30), (60, 60), 0), (30, 30));
+}
+
+#[test]
+#[should_panic(expected = "left: (100, 100)")]
+fn a_repeated_restore_applies_a_missed_extension() {
+    assert_eq!(merge_branch_labels(100, (200, 100), (100, 100), 0), (200, 100));
+}
+
+#[test]
+fn a_repeated_restore_reuses_no_generation_of_an_unread_label() {
+    // Two lost domains make the file start a branch.
+    for (lost_domain_count, expected_step) in [(0, 1 << 20), (2, Generation::BRANCH_LENGTH)] {
+        let [first, second] = [0, 1].map(|earlier_restore_count| {
+            let disks =
+                RestoredDisks { lost_domain_count, earlier_restore_count, ..RestoredDisks::default() };
+            let mut view = MemoryView::default();
+            view.apply_command(&Restorer(FileEvidence::default(), disks, OnceLock::new()), &[]).unwrap();
+            FILES.get_row(&view, &FILE).unwrap().unwrap().generation.0
+        });
+        assert_eq!(second - first, expected_step);
+    }
+}
+
+#[test]
+fn repeated_restores_are_counted_and_exhaust_no_counter() {
+    run_transaction(|transaction| {
+        let mut highest_ids = HighestIds::default();
+        for restore_count in 0..100 {
+            COUNTERS.put_row(transaction, &(), &Counters::default());
+            let gap = highest_ids.raise_counters(transaction, MIN_SKIPPED_ID_COUNT).unwrap();
+            assert_eq!(gap.get_max_earlier_restore_count(), restore_count);
+            let Counters { last_epoch, last_object, last_replica, .. } = Counters::load(transaction).unwrap();
+            let expected_id = (restore_count + 1) * MIN_SKIPPED_ID_COUNT;
+            assert_eq!([last_epoch.0, last_object.0, last_replica.0], [expected_id; 3]);
+            // No disk reports the highest replica ID.
+            (highest_ids.epoch, highest_ids.object) = (last_epoch, last_object);
+        }
+    });
+}
+
+#[test]
+fn a_missed_truncate_keeps_a_later_extension_to_the_size_of_the_copy() {
+    assert_eq!(merge_branch_labels(100, (30, 30), (100, 60), 2), (100, 30));
+}
+
+/// The file has 100 bytes in four shards of a 2+1 code, and one of its two replicas is on a lost disk.
+/// `shard_sizes` are those of the shards that were found.
+fn restore_coded_file(shard_sizes: &[u64], has_copy: bool) -> (FileOutcome, FileRecord) {
+    let (mut summary, geometry) = (create_summary(1, false), Geometry { data_count: 2, parity_count: 1 });
+    let group =
+        GroupRecord { geometry, shards: Vec::new(), is_frozen: false, last_write_generation: Generation(5) };
+    summary.record.set_geometry(Some(geometry));
+    (summary.record.striping.groups, summary.groups) = (vec![group], vec![(ShardId(10), 4)]);
+    let mut evidence = create_evidence(&summary, &[(1, 3, [1, 2])], has_copy);
+    evidence.copies.iter_mut().for_each(|copy| {
+        copy.label = Some(CopyLabel {
+            size: COPY.size,
+            valid_length: COPY.size,
+            ..summary.record.build_copy_label(false)
+        })
+    });
+    let content = &mut evidence.replicas[0].1.content;
+    *content = InventoryContent::CodedObject(Box::new(content.get_object().unwrap().clone()), COPY.size);
+    evidence.replicas.extend((10..).zip(shard_sizes).map(|(id, &stored_bytes)| {
+        let content = InventoryContent::Shard(ShardId(id));
+        (TargetId(id as u32), InventoryEntry { file: FILE, replica: ReplicaId(id), stored_bytes, content })
+    }));
+    restore_evidence(evidence, 1)
+}
+
+#[test]
+fn a_copy_replaces_a_leftover_replica_whose_fragments_were_freed() {
+    for (shard_sizes, is_released) in [(&[][..], true), (&[38], true), (&[38; 3], false)] {
+        let (outcome, record) = restore_coded_file(shard_sizes, true);
+        assert_eq!((outcome, record.is_released()), (FileOutcome::Rebuilt, is_released));
+    }
+}
+
+#[test]
+fn the_empty_destinations_of_lost_shards_hide_no_damage() {
+    assert_eq!(restore_coded_file(&[38, 38, 0, 0], false).0, FileOutcome::Damaged);
+}
+
+#[test]
+fn a_shard_that_was_never_created_is_no_loss() {
+    assert_eq!(restore_coded_file(&[50, 50], false).0, FileOutcome::Rebuilt);
+    assert_eq!(restore_coded_file(&[38, 38], false).0, FileOutcome::Damaged);
+}
+
+/// Of ten codewords, nine have two fragments on the first two shards, and the last has only one.
+#[test]
+#[should_panic(expected = "left: Rebuilt")]
+fn garbage_in_the_remaining_shards_hides_no_damage() {
+    const GARBAGE_BYTES: u64 = 5;
+    assert_eq!(restore_coded_file(&[50 + GARBAGE_BYTES, 45, 0, 0], false).0, FileOutcome::Damaged);
 }

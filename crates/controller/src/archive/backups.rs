@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use stripefs_controller_state::command::Command;
 use stripefs_protocol::Call;
+use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::backup::{AccessBackups, BackupAction, BackupId, FindNewestBackup};
 use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::storage::StorageError;
-use stripefs_rpc::Lane;
+use stripefs_rpc::{CallError, Lane};
 
 use super::TIER_CALL_TIMEOUT;
 use crate::Controller;
@@ -53,7 +54,12 @@ impl Controller {
             build_call(tier.revision),
             TIER_CALL_TIMEOUT,
         );
-        reply.await.map_err(|error| MetadataError::Unavailable(error.to_string()))
+        reply.await.map_err(|error| match error {
+            CallError::Service(StorageError::Archive(ArchiveError::BackupExists { .. })) => {
+                refuse(&error.to_string())
+            }
+            _ => MetadataError::Unavailable(error.to_string()),
+        })
     }
 
     /// Gives all later backups higher IDs than `backup`.

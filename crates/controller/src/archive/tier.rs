@@ -6,10 +6,14 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::tier::SetTier;
-use stripefs_controller_state::record::archive::TierRecord;
+use stripefs_controller_state::record::archive::{ArchiveCounters, TierRecord};
 use stripefs_controller_state::record::tables::{ABANDONED_COPIES, ARCHIVE_COPIES, TIER};
-use stripefs_protocol::archive::{ArchiveId, ProbeTier, TierConfiguration, TierLocation};
+use stripefs_protocol::Call;
+use stripefs_protocol::archive::{
+    AbandonedCopies, ArchiveId, ProbeReplacementTier, ProbeTier, TierConfiguration, TierLocation,
+};
 use stripefs_protocol::metadata::{ConfigureTier, MetadataError};
+use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::{CallError, Lane};
 
 use crate::Controller;
@@ -75,11 +79,20 @@ impl Controller {
         let servers = self.list_live_servers();
         let first = servers.first().ok_or(MetadataError::Unavailable("no storage server is up".into()))?;
         let writes_marker = abandons_copies || !has_copies;
-        if writes_marker {
-            self.probe_tier(first, &configuration, true).await?;
+        let create_probe = |writes_marker| ProbeTier { tier: configuration.clone(), writes_marker };
+        if abandons_copies && has_copies {
+            let last_copy = self.read_state(|view, _| ArchiveCounters::load(view))?.last_copy;
+            let abandoned = AbandonedCopies { tier_revision: revision, last_copy };
+            let call = ProbeReplacementTier { tier: configuration.clone(), abandoned };
+            self.probe_tier(first, &configuration, call).await?;
+        } else if writes_marker {
+            self.probe_tier(first, &configuration, create_probe(true)).await?;
         }
         // This also shows that a directory is the same one on all of them.
-        try_join_all(servers.iter().map(|server| self.probe_tier(server, &configuration, false))).await?;
+        try_join_all(
+            servers.iter().map(|server| self.probe_tier(server, &configuration, create_probe(false))),
+        )
+        .await?;
         let requires_no_copies = writes_marker && !abandons_copies;
         let record = TierRecord { configuration, is_default };
         let command = SetTier { record: record.clone(), requires_no_copies };
@@ -100,13 +113,12 @@ impl Controller {
         Ok(())
     }
 
-    async fn probe_tier(
+    async fn probe_tier<C: Call<Response = (), Error = StorageError>>(
         &self,
         (name, address): &(String, std::net::SocketAddr),
         tier: &TierConfiguration,
-        writes_marker: bool,
+        call: C,
     ) -> Result<(), MetadataError> {
-        let call = ProbeTier { tier: tier.clone(), writes_marker };
         let reply = self.call_storage(*address, Lane::Control, call);
         let reason = match self.runtime.run_with_timeout(PROBE_TIMEOUT, reply).await {
             Ok(Ok(())) => return Ok(()),

@@ -13,9 +13,7 @@ use stripefs_controller_state::restore::{ServerReport, find_newest_membership};
 use stripefs_layout::{BootTime, Epoch, TargetId};
 use stripefs_protocol::Frame;
 use stripefs_protocol::backup::BackupId;
-use stripefs_protocol::inventory::{
-    InventoryContent, InventoryEntry, InventoryPart, LearnedSettings, ReportInventory,
-};
+use stripefs_protocol::inventory::{InventoryEntry, InventoryPart, LearnedSettings, ReportInventory};
 use stripefs_protocol::metadata::{
     JoinCluster, MetadataError, MetadataRequest, ServerRequest, ServerState, SessionRequest, Suspension,
 };
@@ -74,7 +72,7 @@ pub struct InventoryService {
 }
 
 fn find_own_target(entry: &InventoryEntry) -> Option<TargetId> {
-    let InventoryContent::Object(inventory) = &entry.content else { return None };
+    let inventory = entry.content.get_object()?;
     inventory.write_set.iter().find(|(replica, _)| *replica == entry.replica).map(|(_, target)| *target)
 }
 

@@ -46,8 +46,9 @@ pub struct Restore {
     state: StateBuilder,
     last_key: Bytes,
     highest_ids: Mutex<HighestIds>,
-    /// No copies are added, although the cluster has a tier.
+    /// The tier could not be listed, or its copies were abandoned after the backup.
     pub is_tier_lost: bool,
+    pub last_abandoned_copy: Option<ArchiveCopyId>,
 }
 
 /// The storage servers that have reported, and those that will not.
@@ -124,6 +125,7 @@ impl Restore {
             last_key: Bytes::new(),
             highest_ids: Mutex::default(),
             is_tier_lost: false,
+            last_abandoned_copy: None,
         })
     }
 
@@ -221,16 +223,17 @@ impl Restore {
         let (mut restorer, term) = state.update_rows(|transaction| -> Result<_> {
             let mut disks = restore_membership(transaction, &reports, &absent)?;
             disks.is_tier_lost = self.is_tier_lost;
+            disks.last_abandoned_copy = self.last_abandoned_copy;
             add_revocations(transaction, &settings)?;
-            let restorer = FileRestorer::new(transaction, disks, now)?;
+            let mut restorer = FileRestorer::new(transaction, disks, now)?;
             let last_epoch = highest_ids.epoch.max(Counters::load(transaction)?.last_epoch);
             RESTORE_BOUNDS.put_row(transaction, &(), &(last_epoch, restorer.disks.placeholder_target));
-            let skipped_count = highest_ids.raise_counters(transaction, skipped_count)?;
+            let gap = highest_ids.raise_counters(transaction, skipped_count)?;
+            restorer.disks.earlier_restore_count = gap.get_max_earlier_restore_count();
             extend_ancestry(transaction)?;
             update_counters(transaction, |counters| {
-                counters.last_file.0 =
-                    counters.last_file.max(highest_ids.file).0.saturating_add(skipped_count);
-                counters.last_session.0 = counters.last_session.0.saturating_add(skipped_count);
+                counters.last_file.0 = gap.raise_id(counters.last_file.0, highest_ids.file.0);
+                counters.last_session.0 = gap.raise_id(counters.last_session.0, 0);
             })?;
             reset_clients(transaction, &generate_key(runtime))?;
             // No cluster has had a leader for each second since 1970.

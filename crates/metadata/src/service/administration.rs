@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use stripefs_consensus::View;
 use stripefs_layout::MigrationId;
 use stripefs_protocol::Frame;
-use stripefs_protocol::backup::{ReadBackupPart, StoreBackup};
+use stripefs_protocol::backup::{ReadBackupPart, RecordExistingBackups, StoreBackup};
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::verification::VerifyCodewords;
 
@@ -125,6 +125,9 @@ impl Leader {
             }
             Request::StoreBackup(request) => {
                 encode_response::<StoreBackup>(controller.store_backup(request.0).await?)
+            }
+            Request::RecordExistingBackups(request) => {
+                encode_response::<RecordExistingBackups>(self.record_existing_backups(request).await?)
             }
             Request::SetRevocation(request) => {
                 encode_response::<SetRevocation>(self.set_revocation(request).await?)

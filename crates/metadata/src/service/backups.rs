@@ -12,7 +12,9 @@ use stripefs_flow::Backoff;
 use stripefs_layout::BootTime;
 use stripefs_protocol::Payload;
 use stripefs_protocol::archive::TierLocation;
-use stripefs_protocol::backup::{BackupAction, BackupId, BackupPart, ReadBackupPart, copy_backup};
+use stripefs_protocol::backup::{
+    BackupAction, BackupId, BackupPart, ReadBackupPart, RecordExistingBackups, copy_backup,
+};
 use stripefs_protocol::metadata::MetadataError;
 
 use super::Leader;
@@ -87,6 +89,14 @@ impl Leader {
         })?;
         snapshot.1 = expiry;
         Ok((backup, snapshot.0.clone()))
+    }
+
+    pub async fn record_existing_backups(&self, request: RecordExistingBackups) -> Result<()> {
+        let newest = match request {
+            RecordExistingBackups::InTier => self.controller.find_newest_backup().await?.unwrap_or_default(),
+            RecordExistingBackups::UpTo(backup) => backup,
+        };
+        Ok(self.controller.record_backup(newest).await?)
     }
 
     pub async fn read_backup_part(&self, request: ReadBackupPart) -> Result<BackupPart> {

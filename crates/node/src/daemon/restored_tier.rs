@@ -137,10 +137,38 @@ async fn discover_tier(location: &TierLocation, cluster_id: &str) -> Result<Tier
     Ok(TierConfiguration { revision: 1, archive, location: location.clone() })
 }
 
-/// Returns whether every copy's file and updates are known.
-async fn list_copies(restore: &Restore, tier: &TierConfiguration, location: &TierLocation) -> Result<bool> {
-    let (archive, mut is_complete) = (Archive::new(open_tier(location)?, tier.archive), true);
+/// Tells `restore` which copies `archive` can lack although their files exist.
+async fn load_abandoned_copies(
+    restore: &mut Restore,
+    archive: &Archive,
+    backup_revision: Option<u64>,
+) -> Result<()> {
+    match archive.read_abandoned_copies().await {
+        Ok(Some(abandoned)) if Some(abandoned.tier_revision) > backup_revision => {
+            print_diagnostic("stripefs: the tier's copies were abandoned after this backup");
+            restore.is_tier_lost = true;
+        }
+        Ok(abandoned) => restore.last_abandoned_copy = abandoned.map(|abandoned| abandoned.last_copy),
+        Err(error @ ArchiveError::Unavailable(_)) => return Err(error.into()),
+        Err(error) => {
+            print_diagnostic(format_args!("stripefs: {error}; each missing copy counts as abandoned"));
+            restore.is_tier_lost = true;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether every copy's file and updates are known. `backup_revision` is that of the backup's tier.
+async fn list_copies(
+    restore: &mut Restore,
+    tier: &TierConfiguration,
+    location: &TierLocation,
+    backup_revision: Option<u64>,
+) -> Result<bool> {
+    let archive = Archive::new(open_tier(location)?, tier.archive);
     archive.check_marker().await?;
+    load_abandoned_copies(restore, &archive, backup_revision).await?;
+    let mut is_complete = !restore.is_tier_lost;
     for group in archive.list_groups().await? {
         let reads =
             stream::iter(archive.list_copies(group).await?).map(|id| describe_copy(restore, &archive, id));
@@ -162,6 +190,7 @@ pub(super) async fn restore_tier(
     cluster_id: &str,
 ) -> Result<bool> {
     restore.is_tier_lost = options.is_tier_lost;
+    let backup_revision = backup_tier.as_ref().map(|tier| tier.revision);
     let mut tier = select_tier(backup_tier, last_used, options)?;
     if let (None, Some(location)) = (&tier, &options.tier) {
         let describe_failure = || {
@@ -179,7 +208,7 @@ pub(super) async fn restore_tier(
     }
     // This machine may have a directory tier at another path than the storage servers.
     let location = options.tier.as_ref().unwrap_or(&tier.location);
-    list_copies(restore, &tier, location).await.with_context(|| {
+    list_copies(restore, &tier, location, backup_revision).await.with_context(|| {
         format!(
             "cannot list the archive tier at {location} (--tier names another path, and --lost-tier omits it)"
         )

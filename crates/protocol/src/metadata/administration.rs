@@ -16,7 +16,7 @@ use super::monitoring::*;
 use super::quota::*;
 use super::scheduling::*;
 use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, SetSlowdownBudget, TargetUsage};
-use crate::backup::{BackupPart, ReadBackupPart, StoreBackup};
+use crate::backup::{BackupPart, ReadBackupPart, RecordExistingBackups, StoreBackup};
 use crate::define_requests;
 use crate::metadata::archive::*;
 use crate::storage::CopyPriority;
@@ -60,6 +60,7 @@ define_requests! {
         ListQuotas => QuotaReport,
         ReadBackupPart => BackupPart,
         StoreBackup => (),
+        RecordExistingBackups => (),
     }
 }
 

@@ -11,8 +11,8 @@ pub(crate) use cache::ArchiveCache;
 use stripefs_archive::{COPIES_PER_GROUP, Manifest};
 use stripefs_layout::{ArchiveCopyId, MAX_FILE_SIZE, MAX_STRIPE_SIZE};
 use stripefs_protocol::archive::{
-    AccessTier, ChunkRun, ListChunks, ListCopies, MapCopy, ProbeTier, ReadCopy, TierAction, UploadChunk,
-    UploadOutcome,
+    AccessTier, ChunkRun, ListChunks, ListCopies, MapCopy, ProbeReplacementTier, ProbeTier, ReadCopy,
+    TierAction, UploadChunk, UploadOutcome,
 };
 use stripefs_protocol::backup::{AccessBackups, BackupId, FindNewestBackup};
 use stripefs_protocol::storage::{MapResponse, StorageError};
@@ -33,7 +33,8 @@ where
 {
     let (response, shared_node) = (serve(node.clone(), call), node.clone());
     // A probe brings its own configuration.
-    let is_probe = TypeId::of::<C>() == TypeId::of::<ProbeTier>();
+    let is_probe =
+        [TypeId::of::<ProbeTier>(), TypeId::of::<ProbeReplacementTier>()].contains(&TypeId::of::<C>());
     node.runtime.spawn(async move {
         let result = if is_probe {
             response.await
@@ -57,6 +58,15 @@ pub(crate) async fn probe_tier(node: Arc<Node>, call: ProbeTier) -> Result<(), S
         archive.write_marker().await?;
     }
     Ok(archive.check_marker().await?)
+}
+
+/// The marker comes last, because a location that has it is accepted without `--abandon-copies`.
+pub(crate) async fn probe_replacement_tier(
+    node: Arc<Node>,
+    call: ProbeReplacementTier,
+) -> Result<(), StorageError> {
+    node.open_archive(call.tier.clone()).await?.write_abandoned_copies(call.abandoned).await?;
+    probe_tier(node, ProbeTier { tier: call.tier, writes_marker: true }).await
 }
 
 pub(crate) async fn access_tier(node: Arc<Node>, call: AccessTier) -> Result<(), StorageError> {

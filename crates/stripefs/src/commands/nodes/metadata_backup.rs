@@ -15,7 +15,7 @@ use stripefs_node::daemon::metadata_restore::{
     AbsentServers, FileOutcome, RestoreOptions, RestoredFile, restore_metadata,
 };
 use stripefs_protocol::archive::TierLocation;
-use stripefs_protocol::backup::{StoreBackup, copy_backup};
+use stripefs_protocol::backup::{RecordExistingBackups, StoreBackup, copy_backup};
 use stripefs_terminal::host_list::parse_host_list;
 use stripefs_terminal::output::{escape_text, join_items, print_diagnostic, print_json, print_line};
 
@@ -56,7 +56,7 @@ impl BackupArguments {
 
     pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = &selector.connect_administration().await?;
-        let cluster_id = selector.load_configuration()?.load_credential()?.get_cluster_id().into();
+        let cluster_id: String = selector.load_configuration()?.load_credential()?.get_cluster_id().into();
         let directory = &self.open_destination()?;
         let read_part = |request| async move { anyhow::Ok(administration.call(request).await?) };
         let store = |action| async move {
@@ -66,8 +66,19 @@ impl BackupArguments {
             }
         };
         let destination = escape_text(&self.destination.tier);
-        let backup = copy_backup(cluster_id, read_part, store).await;
-        let backup = backup.with_context(|| format!("cannot write a backup to {destination}"))?;
+        let write_backup = async {
+            let existing = match directory {
+                Some(directory) => {
+                    directory.find_highest_id(&cluster_id).await?.map(RecordExistingBackups::UpTo)
+                }
+                None => Some(RecordExistingBackups::InTier),
+            };
+            if let Some(request) = existing {
+                administration.call(request).await?;
+            }
+            copy_backup(cluster_id, read_part, store).await
+        };
+        let backup = write_backup.await.with_context(|| format!("cannot write a backup to {destination}"))?;
         print_line(format_args!("wrote and verified {backup} in {destination}"))
     }
 }

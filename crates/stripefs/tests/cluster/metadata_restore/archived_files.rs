@@ -13,6 +13,15 @@ fn copy_tree(source: &Path, destination: &Path) {
     });
 }
 
+fn set_manifest_field(backup: &Path, name: &str, value: Value) {
+    let path = backup.join("backup-manifest");
+    let mut manifest: Value =
+        serde_json::from_str(fs::read_to_string(&path).unwrap().lines().nth(1).unwrap()).unwrap();
+    manifest[name] = value;
+    let checksum = stripefs_protocol::compute_checksum(format!("backup-manifest{manifest}\n").as_bytes());
+    fs::write(path, format!("stripefs-archive 1 {checksum:08x}\n{manifest}\n")).unwrap();
+}
+
 fn get_update_directory(cluster: &TestCluster, name: &str) -> std::path::PathBuf {
     let copy = cluster.query_json(&format!("archive-state stripefs:/{name}"))["copy"].as_u64().unwrap();
     let archive = cluster.query_json("status")["tier"]["archive"].as_str().unwrap().to_owned();
@@ -222,6 +231,19 @@ fn a_backup_follows_those_from_before_a_step_back_of_the_clock() {
 }
 
 #[test]
+fn a_backup_follows_those_in_its_destination_that_the_cluster_does_not_know() {
+    const FUTURE_TIME: u64 = 9_000_000_000_000;
+    let cluster = &TestCluster::start(2, 0);
+    let directory = cluster.get_directory().join("backups");
+    cluster.run_command("metadata backup backups");
+    let future_backup = directory.join(format!("metadata-backup-{FUTURE_TIME}"));
+    fs::rename(list_backups(&directory).remove(0), &future_backup).unwrap();
+    set_manifest_field(&future_backup, "backup", FUTURE_TIME.into());
+    cluster.run_command("metadata backup backups");
+    assert!(list_backups(&directory).last() > Some(&future_backup));
+}
+
+#[test]
 fn a_file_stays_empty_after_its_restripe_and_a_changed_one_loses_its_set_id_bits() {
     let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
     for name in ["archived", "plain"] {
@@ -322,6 +344,27 @@ fn a_file_that_was_released_after_the_backup_is_damaged_without_its_tier() {
     model.verify_files(cluster, &cluster.restore_metadata("backups", 0..2, 0));
 }
 
+#[test]
+fn a_released_file_whose_copy_was_abandoned_is_damaged() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    let names = ["abandoned", "deleted", "released"];
+    names.into_iter().for_each(|name| model.create_file(cluster, name, "-c 1", KIB));
+    cluster.run_command("metadata backup earlier");
+    cluster.release_files("mnt/0/abandoned");
+    fs::create_dir(cluster.get_directory().join("replacement")).unwrap();
+    cluster.run_command("tier configure --abandon-copies replacement");
+    cluster.run_command("metadata backup later");
+    cluster.delete_file_and_wait("deleted");
+    cluster.release_files("mnt/0/released");
+    cluster.wait_for_deletions();
+    // After the earlier backup, the deleted file may have been released to the abandoned location.
+    for (source, deleted_state) in [("later", "deleted"), ("earlier", "damaged")] {
+        let report = cluster.restore_metadata(&format!("{source} --tier replacement"), 0..2, 3);
+        let states = names.map(|name| model.find_entry(&report, name)["state"].as_str());
+        assert_eq!(states, [Some("damaged"), Some(deleted_state), None], "{source}");
+    }
+}
+
 /// The fixture's backup is older than most of its files, which come from the labels and manifests of that release.
 #[test]
 fn a_backup_and_copies_of_format_version_1_are_restored() {
@@ -333,13 +376,9 @@ fn a_backup_and_copies_of_format_version_1_are_restored() {
         tar.current_dir(directory).args(["-xzf", fixture, "--no-same-owner"]).status().unwrap().success()
     );
     // The fixture has no credential, so its backup needs the ID of this cluster.
-    let path = list_backups(&cluster.get_tier_directory()).pop().unwrap().join("backup-manifest");
-    let mut manifest: Value =
-        serde_json::from_str(fs::read_to_string(&path).unwrap().lines().nth(1).unwrap()).unwrap();
-    manifest["cluster_id"] =
-        Configuration::load(directory).unwrap().load_credential().unwrap().get_cluster_id().into();
-    let checksum = stripefs_protocol::compute_checksum(format!("backup-manifest{manifest}\n").as_bytes());
-    fs::write(path, format!("stripefs-archive 1 {checksum:08x}\n{manifest}\n")).unwrap();
+    let backup = list_backups(&cluster.get_tier_directory()).pop().unwrap();
+    let credential = Configuration::load(directory).unwrap().load_credential().unwrap();
+    set_manifest_field(&backup, "cluster_id", credential.get_cluster_id().into());
 
     let report = cluster.restore_metadata("nodes/archive --tier nodes/archive", 0..3, 0);
     let paths = report.iter().filter_map(|entry| entry["path"].as_str());

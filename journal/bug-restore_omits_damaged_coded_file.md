@@ -1,0 +1,14 @@
+# A metadata restore reported a damaged coded file as rebuilt
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** Two disks with shards of a 2+1 file were replaced by empty ones. A backup and a restore followed, which listed nothing and exited with 0.
+
+**Cause.** The empty destination of a rebuild counted as a present shard.
+
+**Fix.** A file whose shards hold fewer bytes than its replicas reference is `damaged`.
+
+**Test.** `the_empty_destinations_of_lost_shards_hide_no_damage`.
+
+**Not fixed.** The totals miss a loss if garbage, or the parity of intact codewords or groups, makes up for it. An exact answer needs a lookup of
+each reference on the other servers, which was not built. `garbage_in_the_remaining_shards_hides_no_damage` is expected to fail.
