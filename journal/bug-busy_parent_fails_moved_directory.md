@@ -6,10 +6,7 @@
 
 **Cause.** To move its entry, the kernel tries the old parent's lock, but does not wait for it.
 
-**Partial fix.** If a move is still blocked after 1 s and the old name no longer exists, the mount looks that name up, so that the kernel drops its entry.
+**Failed attempt.** After a blocked move, the mount looked up the old name, so that the kernel dropped its entry. The opens succeeded, but that
+[detached the mounts below the directory](bug-blocked_move_detaches_submount.md), which is worse, so it was removed.
 
-**What remains.** An entry that is in use cannot be dropped, so it [moves only once that lock is free](bug-busy_parent_keeps_old_parent.md). So does one whose old name exists again.
-
-**Test.** `moved_directories::directories_follow_a_rename_out_of_a_locked_parent`, which failed without the fix.
-
-**Cost.** The first such call takes up to 2 s.
+**Test.** The expected-failure test `busy_parent_fails_moved_directory`.

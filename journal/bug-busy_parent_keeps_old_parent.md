@@ -10,6 +10,6 @@
 
 **What remains.** `..` is the old parent for as long as every attempt finds that lock held.
 
-**Tests.** `moved_directories::directories_follow_a_rename_out_of_a_locked_parent`, and the expected-failure test `locked_parent_keeps_old_parent`.
+**Tests.** `moved_directories::directories_follow_a_rename_out_of_a_locked_parent`, which failed without the fix, and the expected-failure test `locked_parent_keeps_old_parent`.
 
 **Cost.** A search for the new path for each of those checks, until the entry has moved.

@@ -6,8 +6,10 @@
 
 **Cause.** The search for the new path takes three round trips, and `check_parent` gave it up after 1 s.
 
-**Fix.** The search has no timeout, because it waits for no lock of the kernel.
+**Partial fix.** The search has no timeout, because it waits for no lock of the kernel.
 
-**Test.** Only the tester's script, which is not in the suite. The mount's tests cannot delay a link.
+**What remains.** The move itself keeps its timeout of 1 s, because its caller can hold a lock that it needs. Each uncached component of the new path takes round trips within that time.
+
+**Test.** The expected-failure test `slow_link_keeps_old_parent`, with a deeper path. The partial fix has none.
 
 **Cost.** That search waits in a metadata outage, like the request for the attributes that precedes it.

@@ -9,13 +9,13 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
-use stripefs_client::{Attributes, Error, FileError, FileId, FileKind};
+use stripefs_client::{Attributes, FileId, FileKind};
 use stripefs_layout::Timestamp;
 
 use super::FileSystem;
@@ -99,13 +99,8 @@ pub(super) fn open_by_id(mount: BorrowedFd, file: FileId) -> io::Result<OwnedFd>
 
 /// The call changes the thread's working directory.
 fn resolve_new_path(mount: BorrowedFd, components: &[PathComponent]) -> io::Result<()> {
+    let ancestor = open_by_id(mount, components.first().ok_or(io::ErrorKind::InvalidInput)?.parent)?;
     let path = PathBuf::from_iter(components.iter().map(|component| OsStr::from_bytes(&component.name)));
-    resolve_path(mount, components.first().ok_or(io::ErrorKind::InvalidInput)?.parent, &path)
-}
-
-/// The call changes the thread's working directory.
-fn resolve_path(mount: BorrowedFd, ancestor: FileId, path: &Path) -> io::Result<()> {
-    let ancestor = open_by_id(mount, ancestor)?;
     let flags = ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
     Ok(rustix::fs::openat2(ancestor, path, OFlags::PATH, Mode::empty(), flags).map(drop)?)
 }
@@ -179,29 +174,11 @@ impl FileSystem {
             let result = self.client.look_up_inexact(&caller.get_user(), *parent, name).await;
             Ok(result.is_ok_and(|attributes| attributes.file == *directory).then(|| path.clone()))
         };
-        let outcome = Box::pin(self.move_entry(caller, verify_path, true)).await;
-        match (outcome, old_entry.filter(|entry| !entry.name.is_empty())) {
-            (MoveOutcome::Complete, Some(old_entry)) => {
-                let find_move = async { Ok(self.find_exchanged_directory(caller, old_entry).await) };
-                Box::pin(self.move_entry(caller, find_move, true)).await;
-            }
-            (MoveOutcome::Blocked, Some(old_entry)) => {
-                _ = tokio::time::timeout(MOVE_TIMEOUT, Box::pin(self.drop_old_entry(caller, old_entry)))
-                    .await;
-            }
-            _ => {}
-        }
-    }
-
-    /// Makes the kernel drop an entry whose name no longer exists. Unless it is in use, the new name then needs no move.
-    async fn drop_old_entry(&self, caller: &Caller, KernelEntry { parent, name, .. }: KernelEntry) {
-        let result = self.client.look_up_inexact(&caller.get_user(), parent, &name).await;
-        if let Err(Error::File(FileError::NotFound)) = result {
-            let secret_directory = &self.context.connection.secret_directory;
-            let _reference = secret_directory.add_reference(caller.get_thread());
-            _ = secret_directory
-                .run_call(move |mount| resolve_path(mount, parent, OsStr::from_bytes(&name).as_ref()))
-                .await;
+        if Box::pin(self.move_entry(caller, verify_path, true)).await == MoveOutcome::Complete
+            && let Some(old_entry) = old_entry.filter(|entry| !entry.name.is_empty())
+        {
+            let find_move = async { Ok(self.find_exchanged_directory(caller, old_entry).await) };
+            Box::pin(self.move_entry(caller, find_move, true)).await;
         }
     }
 
