@@ -8,6 +8,8 @@ showed no `DATA_DAMAGED`. 0.3.0 has it too.
 **Cause.** A replica that covers no version fetches its source's first chunk without asking what that source covers. If that is nothing
 either, each pass copies the chunk again, which counts as progress.
 
-**Fix.** Not fixed: it was found too late for a review. A pass could discard the chunk of a source that has no version to supply.
+**Fix.** A pass discards the chunk of a source that has no version to supply.
 
-**Test.** The expected-failure test `lost_bytes_give_an_error_after_the_loss_of_the_source_of_an_unfinished_rebuild`.
+**Test.** Seen failing without the fix: `lost_bytes_give_an_error_after_the_loss_of_the_source_of_an_unfinished_rebuild`.
+
+**Cost.** None.

@@ -332,7 +332,10 @@ impl Copier<'_> {
             response.covered.insert_set(&response.damaged_versions);
             if is_new_source {
                 let cursor = self.create_cursor(source.replica, &response).await?;
-                if is_inquiry && !cursor.versions.is_empty() {
+                if cursor.versions.is_empty() {
+                    // These extents complete no version, so every pass would copy them again and report progress.
+                    response.extents.clear();
+                } else if is_inquiry {
                     response.end = 0;
                 }
                 self.pass.cursor = Some(cursor);

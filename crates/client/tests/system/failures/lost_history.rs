@@ -422,7 +422,6 @@ async fn assert_partial_copy_serves_reads(is_source_replaced: bool) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the read hangs")]
 async fn lost_bytes_give_an_error_after_the_loss_of_the_source_of_an_unfinished_rebuild() {
     let mut cluster = Cluster::start().await;
     for index in 2..4 {
