@@ -10,6 +10,7 @@
 `damaged`. If the backup is older than that revision, so is each file without replicas and copies, as with `--lost-tier`.
 
 **Test.** `a_released_file_whose_copy_was_abandoned_is_damaged`.
+The test failed with its fix disabled.
 
 **Cost.** One object in the tier, and the request `ProbeReplacementTier`. Such a file is also `damaged` if it was deleted after the backup.
 0.3.0 stored no such object, so a cluster whose copies it abandoned must repeat the command.

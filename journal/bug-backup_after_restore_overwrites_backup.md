@@ -13,5 +13,6 @@ leader record the highest ID in its destination. A complete backup refuses any o
 
 **Tests.** `successors_of_a_backup_in_the_future_differ`, `a_backup_follows_those_in_its_destination_that_the_cluster_does_not_know` and
 `a_complete_backup_is_never_overwritten`.
+Each failed with its fix disabled.
 
 **Cost.** A listing and a log entry for each backup, and a read for each part. The request `RecordExistingBackups` is new.

@@ -9,5 +9,6 @@
 **Fix.** It replaces either.
 
 **Test.** `a_repeated_restore_applies_a_missed_truncate_to_the_size_of_the_backup`.
+The test failed with its fix disabled.
 
 **Cost.** None.

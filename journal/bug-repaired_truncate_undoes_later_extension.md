@@ -9,5 +9,6 @@
 **Fix.** Its valid length must also be that of the copy or the backup.
 
 **Test.** `a_missed_truncate_keeps_a_later_extension_to_the_size_of_the_copy`.
+The test failed with its fix disabled.
 
 **Cost.** None.

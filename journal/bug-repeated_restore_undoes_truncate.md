@@ -9,5 +9,6 @@
 **Fix.** Only a smaller valid length counts as proof.
 
 **Test.** `a_repeated_restore_keeps_a_truncate_back_to_the_size_of_the_copy`.
+The test failed with its fix disabled.
 
 **Cost.** An extension in a repaired update stays missed, as the README lists.

@@ -9,5 +9,6 @@
 **Fix.** It adds that growth only to the backup's counters.
 
 **Test.** `repeated_restores_are_counted_and_exhaust_no_counter`.
+The test failed with its fix disabled.
 
 **Cost.** None.

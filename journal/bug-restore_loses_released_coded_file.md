@@ -10,5 +10,6 @@ The file was online, and each read got `EIO`.
 **Fix.** A server reports how many bytes each replica references. If the file's shards hold fewer, a copy of the same generation replaces the replicas.
 
 **Test.** `a_copy_replaces_a_leftover_replica_whose_fragments_were_freed`.
+The test failed with its fix disabled.
 
 **Cost.** The inventory has the new variant `CodedObject`, so the restore must not be an older build than the servers.

@@ -12,3 +12,5 @@
 
 **Not fixed.** The totals miss a loss if garbage, or the parity of intact codewords or groups, makes up for it. An exact answer needs a lookup of
 each reference on the other servers, which was not built. `garbage_in_the_remaining_shards_hides_no_damage` is expected to fail.
+The original script passed once with the fix, and then failed three of three runs of a reviewer (a model), probably because the rebuild
+had completed the decodable codewords.

@@ -10,5 +10,6 @@
 recognized [by their missing bytes](bug-restore_omits_damaged_coded_file.md).
 
 **Test.** `a_shard_that_was_never_created_is_no_loss`.
+The test failed with its fix disabled.
 
 **Cost.** If one lost domain had two shards of a group that is newer than the backup, only the byte totals show that damage.

@@ -10,5 +10,6 @@
 and a restore skips as many branches. A file that starts no branch skips as many ranges of 2^20 generations.
 
 **Tests.** `a_repeated_restore_reuses_no_generation_of_an_unread_label` and `repeated_restores_are_counted_and_exhaust_no_counter`.
+Each failed with its fix disabled.
 
 **Cost.** None.

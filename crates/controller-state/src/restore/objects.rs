@@ -222,10 +222,11 @@ pub(super) fn add_shards(
         if group.is_frozen && !has_frozen_objects {
             continue;
         }
-        let mut missing_count = 0;
+        let (mut missing_count, mut found_count) = (0, 0);
         for id in (first_shard.0..=u64::MAX).take(shard_count.into()).map(ShardId) {
             // Any location will do, because a sync copies what it lacks from the sources.
             let (mut sources, stored_bytes) = found.remove(&id).unwrap_or_default();
+            found_count += u8::from(!sources.is_empty());
             let location = sources.pop().unwrap_or_else(|| {
                 // A shard is never created while its server is down, and its fragments then go to the spare.
                 let had_data = backup.find_shard(id).is_some_and(|(_, shard)| shard.stored_bytes > 0);
@@ -247,7 +248,8 @@ pub(super) fn add_shards(
         }
         // Otherwise the absent shards are those that have not been created yet.
         let may_have_data = loss.can_hide_objects || group.shards.iter().any(|shard| shard.stored_bytes > 0);
-        lacks_shards |= may_have_data && missing_count > group.geometry.parity_count;
+        // Each codeword has at least two data fragments.
+        lacks_shards |= may_have_data && (missing_count > group.geometry.parity_count || found_count < 2);
     }
     lacks_shards
 }

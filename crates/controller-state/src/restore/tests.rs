@@ -438,3 +438,20 @@ fn garbage_in_the_remaining_shards_hides_no_damage() {
     const GARBAGE_BYTES: u64 = 5;
     assert_eq!(restore_coded_file(&[50 + GARBAGE_BYTES, 45, 0, 0], false).0, FileOutcome::Damaged);
 }
+
+#[test]
+#[should_panic(expected = "left: (Damaged, false)")]
+fn a_copy_replaces_a_leftover_replica_beside_a_large_shard() {
+    let (outcome, record) = restore_coded_file(&[200], true);
+    assert_eq!((outcome, record.is_released()), (FileOutcome::Rebuilt, true));
+}
+
+#[test]
+#[should_panic(expected = "left: Rebuilt")]
+fn a_copy_in_a_mirror_of_an_abandoned_tier_is_outdated() {
+    let evidence = create_evidence(&create_summary(1, false), &[], true);
+    let disks = RestoredDisks { is_tier_lost: true, ..RestoredDisks::default() };
+    let restorer = Restorer(evidence, disks, OnceLock::new());
+    MemoryView::default().apply_command(&restorer, &[]).unwrap();
+    assert_eq!(restorer.2.into_inner().unwrap(), FileOutcome::Outdated);
+}
