@@ -7,4 +7,4 @@ Released files whose copies are absent are listed as deleted, with exit status 0
 
 **Cause.** `abandoned-copies` is stored only if the cluster has copies, and only in the new location.
 
-**Open.** There was no time for a fix or a test.
+**Open.** There was no time for a fix. The case of this name is expected to fail.
