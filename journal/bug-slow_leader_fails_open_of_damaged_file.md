@@ -15,4 +15,6 @@ object, and the lost object's error failed the call.
 **Tests.** `the_page_lease_of_a_sealed_file_with_a_lost_object_waits_for_a_slow_leader` and
 `a_read_finds_the_end_of_a_sealed_file_whose_first_object_is_lost`. Both fail without the fix.
 
+The cluster test also failed in 2 of about 340 runs under load because it lost two objects. Its set-up now checks the placement that it assumes.
+
 **Cost.** In a metadata outage, page faults and `sendfile` of a damaged file wait instead of failing.

@@ -36,6 +36,21 @@ impl Model {
         self.0.insert(name, (fs::metadata(cluster.get_path(0, name)).unwrap().ino(), data));
     }
 
+    /// Three objects use every pair of servers 1 to 3, so the loss of two of them takes exactly one object.
+    fn create_file_on_distinct_pairs(&mut self, cluster: &TestCluster, name: &'static str, length: usize) {
+        // Placement does not guarantee that.
+        wait_until("each object has its own pair of servers", || {
+            self.create_file(cluster, name, "-c 3 -S 1M -o 1-3", length);
+            let pairs = cluster.list_object_servers(name);
+            let has_all_pairs = [[1, 2], [1, 3], [2, 3]].into_iter().all(|pair| pairs.contains(&pair.into()));
+            if !has_all_pairs {
+                self.0.remove(name);
+                cluster.delete_file_and_wait(name);
+            }
+            has_all_pairs
+        });
+    }
+
     fn write_range(&mut self, cluster: &TestCluster, name: &str, offset: usize, length: usize) {
         let (data, (_, content)) = (generate_data(offset as u64, length), self.0.get_mut(name).unwrap());
         cluster.open_file(0, name).write_all_at(&data, offset as u64).unwrap();
@@ -411,8 +426,7 @@ fn the_cluster_starts_after_all_metadata_addresses_have_changed() {
 #[test]
 fn the_intact_stripes_of_a_damaged_file_are_readable_and_wait_names_the_damage() {
     let (cluster, mut model) = (&TestCluster::start(4, 1), Model::default());
-    // Three objects use every pair of the three servers, so the loss of two servers takes exactly one.
-    model.create_file(cluster, "file", "-c 3 -S 1M -o 1-3", 3 * MIB);
+    model.create_file_on_distinct_pairs(cluster, "file", 3 * MIB);
     cluster.run_command("metadata backup tier");
     let report = cluster.restore_metadata("nodes/archive --lost storage-[2-3]", 0..2, 3);
     assert_eq!(model.find_entry(&report, "file")["state"], "damaged");

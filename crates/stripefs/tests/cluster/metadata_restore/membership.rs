@@ -137,8 +137,7 @@ fn absent_disks_whose_data_was_rebuilt_are_no_loss() {
 #[test]
 fn a_read_of_a_damaged_file_waits_for_the_server_of_an_intact_stripe() {
     let (cluster, mut model) = (&TestCluster::start(4, 1), Model::default());
-    // Three objects use every pair of the three servers, so the loss of two servers takes exactly one.
-    model.create_file(cluster, "file", "-c 3 -S 1M -o 1-3", KIB);
+    model.create_file_on_distinct_pairs(cluster, "file", KIB);
     let lost_servers = Vec::from_iter(cluster.list_object_servers("file").remove(1));
     let survivor = (1..4).find(|server| !lost_servers.contains(&(*server as u64))).unwrap();
     cluster.run_command("metadata backup backups");

@@ -62,8 +62,7 @@ fn the_backup_of_an_abandoned_restore_is_used_only_by_its_own_path() {
 #[test]
 fn a_damaged_file_gets_its_exact_size_when_its_servers_return() {
     let (cluster, mut model) = (&TestCluster::start(4, 1), Model::default());
-    // Three objects use every pair of the three servers, so the loss of two servers takes exactly one.
-    model.create_file(cluster, "file", "-c 3 -S 1M -o 1-3", KIB);
+    model.create_file_on_distinct_pairs(cluster, "file", KIB);
     let lost_servers = cluster.list_object_servers("file").remove(1);
     let names = Vec::from_iter(lost_servers.iter().map(|server| format!("storage-{server}"))).join(",");
     cluster.run_command("metadata backup backups");
