@@ -4,6 +4,7 @@
 //! stored, still compiles and passes every round-trip test, but misreads the data of an earlier release.
 
 mod definition;
+mod extension;
 mod tracer;
 
 use std::any::type_name;
@@ -15,6 +16,8 @@ use serde::de::DeserializeOwned;
 pub use crate::definition::Schema;
 use crate::definition::{Definition, remove_module_paths};
 use crate::tracer::Tracer;
+
+const RELEASED_EXTENSION: &str = "v4.schema";
 
 impl Schema {
     /// `label` says where values of `T` are stored or sent.
@@ -31,9 +34,19 @@ impl Schema {
         }
     }
 
-    /// Panics with the difference from the file at the absolute `path`. `UPDATE_EXPECT=1` rewrites the file.
+    /// Panics unless this schema extends the previous release's, which is in `NAME.v4.schema` beside the absolute `path`,
+    /// and equals the file at `path`. `UPDATE_EXPECT=1` rewrites only the latter.
     pub fn assert_matches_file(&self, path: impl AsRef<Path>) {
-        expect_test::expect_file![path.as_ref()].assert_eq(&self.to_string());
+        let (current, released_path) = (self.to_string(), path.as_ref().with_extension(RELEASED_EXTENSION));
+        let released = std::fs::read_to_string(&released_path)
+            .unwrap_or_else(|error| panic!("cannot read {released_path:?}: {error}"));
+        let incompatibilities = extension::list_incompatibilities(&released, &current);
+        assert!(
+            incompatibilities.is_empty(),
+            "a rolling upgrade needs the schema to extend {released_path:?}:\n{}",
+            incompatibilities.join("\n")
+        );
+        expect_test::expect_file![path.as_ref()].assert_eq(&current);
     }
 }
 
