@@ -12,7 +12,7 @@ Asking for that sequence would cost each first write a round trip. So the 8,192 
 
 A larger table would only move the limit, since each process has a new client ID, and the table must fit into one message.
 
-**Test.** `a_write_is_not_repeated_after_its_object_has_forgotten_it` in `crates/client/tests/system/scale.rs`. Its last assertion is the expected failure of the limit below.
+**Test.** `a_write_is_not_repeated_after_its_object_has_forgotten_it` in `crates/system-tests/tests/system/scale.rs`. Its last assertion is the expected failure of the limit below.
 
 **Cost.** From 8,192 writers of an object on, each client sends a write twice once in 2 s. From 16,384 on, each write scans the table.
 

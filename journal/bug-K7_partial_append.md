@@ -18,6 +18,6 @@ The wait ends after 1 s, so the record of a stalled or dead appender is still pa
 | The leader copies it for them | It cannot write without a majority or a spare failure domain, while reads must continue. A program may then write at the partial size, and a later `stat` would put the rest of the dead record behind that write. |
 | The first part stays hidden until the copy has ended | The copy raises other objects' sizes, which makes the hidden part a visible hole. |
 
-**Test.** `reads_and_sizes_end_with_a_whole_record` in `crates/client/tests/system/append.rs`. The case `stalled_append_is_visible_in_part` shows the rest.
+**Test.** `reads_and_sizes_end_with_a_whole_record` in `crates/system-tests/tests/system/append.rs`. The case `stalled_append_is_visible_in_part` shows the rest.
 
 **Cost.** `stat` and a read at the end of the file wait for a running append across a unit's end. After a dead appender, each client's first such call takes 1 s until the file is sealed.

@@ -9,7 +9,7 @@
 **Fix.** As in [bug-destination_loss_stalls_growth.md](bug-destination_loss_stalls_growth.md). Data for which the old placement had no room
 stays in the destination.
 
-**Test.** In `crates/client/tests/system/shard_syncs/placement.rs`:
+**Test.** In `crates/system-tests/tests/system/shard_syncs/placement.rs`:
 `data_that_is_allocated_during_a_migration_ends_in_the_pool_of_its_outcome`.
 
 **Cost.** None beyond that fix.

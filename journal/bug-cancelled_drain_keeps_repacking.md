@@ -9,6 +9,6 @@
 **Fix.** A drain's repack aborts before its swap if the file has enough failure domains again. A repair's repack still runs after its server
 has returned, because the same cause also stands for wrong parity.
 
-**Test.** In `crates/client/tests/system/shard_syncs/placement.rs`: `a_cancelled_drain_aborts_its_queued_repacks`.
+**Test.** In `crates/system-tests/tests/system/shard_syncs/placement.rs`: `a_cancelled_drain_aborts_its_queued_repacks`.
 
 **Cost.** None.

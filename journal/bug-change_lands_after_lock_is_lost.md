@@ -8,6 +8,6 @@
 
 **Fix.** A change of size by path fails with `LockLost` while its user has a handle open whose exclusive lock was lost. The first version counted every handle that had ever taken a lock. A second tester (a model) showed in `lost_lock_fails_truncate_of_new_holder` that another user's shared lock then failed the owner's truncates. The mark survives a worker's replacement. The reproducer's second case, a store through an old mapping, is the bug `mapped_store_passes_lock_fence`.
 
-**Test.** `a_truncate_by_path_fails_until_the_handle_of_a_lost_lock_is_closed` and `only_a_lost_exclusive_lock_of_its_own_user_fails_a_truncate_by_path` in `crates/client/tests/system/sessions.rs`.
+**Test.** `a_truncate_by_path_fails_until_the_handle_of_a_lost_lock_is_closed` and `only_a_lost_exclusive_lock_of_its_own_user_fails_a_truncate_by_path` in `crates/system-tests/tests/system/sessions.rs`.
 
 **Cost.** Other processes of that user on that mount cannot truncate the file by path either, until the former holder closes it.

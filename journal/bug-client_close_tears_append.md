@@ -8,6 +8,6 @@
 
 **Fix.** See [the dropped truncate](bug-dropped_truncate_lands_after_close.md), which had the same cause.
 
-**Test.** In `crates/client/tests/system/cancellation.rs`: `closing_the_client_completes_an_append_across_stripe_units`.
+**Test.** In `crates/system-tests/tests/system/cancellation.rs`: `closing_the_client_completes_an_append_across_stripe_units`.
 
 **Cost.** `close` waits for the append.

@@ -10,6 +10,6 @@ released nothing.
 **Fix.** Each range has the handle of its grant, and a close unlocks only those ranges. A mount's new worker assigns all of an owner's ranges to
 the last handle, which suffices because a mount also releases by owner at each `close`.
 
-**Test.** `a_close_releases_only_the_ranges_of_its_handle` in `crates/client/tests/system/sessions.rs`.
+**Test.** `a_close_releases_only_the_ranges_of_its_handle` in `crates/system-tests/tests/system/sessions.rs`.
 
 **Cost.** A close sends one request for each range if its owner also locks through another handle.

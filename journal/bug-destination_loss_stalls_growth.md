@@ -9,7 +9,7 @@
 **Fix.** Both use the file's own placement first, and the migration's only if that fails. Before its swap, the migration adds a move for
 every replica and shard outside its placement.
 
-**Test.** In `crates/client/tests/system/shard_syncs/placement.rs`:
+**Test.** In `crates/system-tests/tests/system/shard_syncs/placement.rs`:
 `a_file_grows_and_fails_over_while_its_migration_has_lost_a_destination`.
 
 **Cost.** Data that is written before those moves begin is copied once more.

@@ -10,6 +10,6 @@
 
 An unlock had the related gap that it ignored dropped changes of names and attributes. It now waits for them too.
 
-**Test.** In `crates/client/tests/system/cancellation.rs`: `closing_the_client_completes_a_truncate_that_was_sent` and `an_unlock_waits_for_a_dropped_change_of_mode`.
+**Test.** In `crates/system-tests/tests/system/cancellation.rs`: `closing_the_client_completes_a_truncate_that_was_sent` and `an_unlock_waits_for_a_dropped_change_of_mode`.
 
 **Cost.** `close` waits for the end of an outage if a truncate was sent into it. An unlock waits up to 4 s after any dropped namespace change of its client.

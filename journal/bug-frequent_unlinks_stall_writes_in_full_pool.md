@@ -10,4 +10,4 @@ each request uses its whole timeout. An allocation waits for that flag without a
 
 **Open.** No fix was built. The controller would have to compare the deleted bytes with the pool's excess, but does not know a replica's size.
 
-**Test.** The expected failure `frequent_deletions_delay_consecutive_refusals_only_once` in `crates/client/tests/system/space/unlinks.rs`.
+**Test.** The expected failure `frequent_deletions_delay_consecutive_refusals_only_once` in `crates/system-tests/tests/system/space/unlinks.rs`.

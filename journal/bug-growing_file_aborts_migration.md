@@ -9,6 +9,6 @@ failed destination.
 
 **Fix.** Only a new destination for a replica that was already leaving counts. Earlier releases logged no other kind.
 
-**Test.** `a_migration_finishes_although_its_file_gains_many_components` in `crates/client/tests/system/shard_syncs/placement.rs`.
+**Test.** `a_migration_finishes_although_its_file_gains_many_components` in `crates/system-tests/tests/system/shard_syncs/placement.rs`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ pass.
 **Fix.** A call without a limit resets the bucket.
 
 **Test.** `a_destination_that_replaces_a_lost_copy_forgets_the_limit_of_its_migration` in
-`crates/client/tests/system/shard_syncs/repair_priority.rs`.
+`crates/system-tests/tests/system/shard_syncs/repair_priority.rs`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@
 still starved the test's restore: released slots went to the waiters of the lowest target first. They now go to the oldest waiter of all
 released targets.
 
-**Test.** In `crates/client/tests/system/shard_syncs/repair_priority.rs`: `a_limited_restore_holds_up_neither_another_restore_nor_a_drain`.
+**Test.** In `crates/system-tests/tests/system/shard_syncs/repair_priority.rs`: `a_limited_restore_holds_up_neither_another_restore_nor_a_drain`.
 In `slots.rs`: `the_oldest_waiter_of_any_released_target_is_admitted_first`.
 
 **Cost.** Beside other restores, a limited one can run below its limit.

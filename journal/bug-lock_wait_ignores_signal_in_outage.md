@@ -8,6 +8,6 @@
 
 **Fix.** A cancelled wait also ends once the leader has answered nothing for 2 s, and the request's deadline has passed.
 
-**Test.** `a_wait_for_a_lock_can_be_cancelled_in_a_metadata_outage` in `crates/client/tests/system/sessions.rs`.
+**Test.** `a_wait_for_a_lock_can_be_cancelled_in_a_metadata_outage` in `crates/system-tests/tests/system/sessions.rs`.
 
 **Cost.** If the outage swallows the grant itself, the lock stays until its owner unlocks or closes the file, as after a soft mount's `ENOLCK`.

@@ -9,7 +9,7 @@
 **Fix.** A fill gives its slots up once no object has been able to proceed for 3 s, and `migration list` shows its error. It keeps retrying,
 because the servers may return.
 
-**Test.** In `crates/client/tests/system/shard_syncs/repair_priority.rs`:
+**Test.** In `crates/system-tests/tests/system/shard_syncs/repair_priority.rs`:
 `a_fill_that_fails_holds_no_slot_that_the_repair_of_another_file_needs`.
 
 **Cost.** A fill that recovers runs without slots, as one does after a leader change.

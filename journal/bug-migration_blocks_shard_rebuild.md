@@ -10,7 +10,7 @@ whose only destination was lost stayed degraded in the same way.
 **Fix.** A blocked repair aborts the move if the plan succeeds with the shards back at their origins, or if a repack is queued. Lifting the
 limit instead would copy whole shards before the rebuild; the move back copies only new fragments.
 
-**Test.** In `crates/client/tests/system/shard_syncs/repair_priority.rs`:
+**Test.** In `crates/system-tests/tests/system/shard_syncs/repair_priority.rs`:
 `a_repair_aborts_a_migration_that_occupies_the_free_failure_domains` and
 `a_paused_migration_returns_the_shard_of_its_only_destination_when_that_is_lost`.
 

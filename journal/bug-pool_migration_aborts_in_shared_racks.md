@@ -9,6 +9,6 @@
 **Fix.** If the first plan leaves a shard without a destination, the second gives each shard its own domain first. No other shard of the
 group can use that domain, so this loses no solution.
 
-**Test.** In `crates/client/tests/system/shard_syncs/placement.rs`: `every_shard_finds_a_destination_in_a_pool_that_shares_failure_domains`.
+**Test.** In `crates/system-tests/tests/system/shard_syncs/placement.rs`: `every_shard_finds_a_destination_in_a_pool_that_shares_failure_domains`.
 
 **Cost.** None.

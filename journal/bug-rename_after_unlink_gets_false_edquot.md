@@ -11,6 +11,6 @@
 A client that is silent for longer still counts as having its files open.
 
 **Test.** `a_closed_orphan_refuses_no_rename` and `a_rename_is_not_charged_for_a_destination_that_was_just_closed`
-in `crates/client/tests/system/quotas.rs`.
+in `crates/system-tests/tests/system/quotas.rs`.
 
 **Cost.** `EDQUOT` takes 3 s if such a file is really open.

@@ -9,6 +9,6 @@
 **Fix.** As in [bug-retired_pool_blocks_writes.md](bug-retired_pool_blocks_writes.md). While a pool keeps some servers, but too few, writes
 wait and `POOL_UNAVAILABLE` names it.
 
-**Test.** In `crates/client/tests/system/shard_syncs/placement.rs`: `a_file_fails_over_and_is_rebuilt_after_its_pool_was_renamed`.
+**Test.** In `crates/system-tests/tests/system/shard_syncs/placement.rs`: `a_file_fails_over_and_is_rebuilt_after_its_pool_was_renamed`.
 
 **Cost.** None beyond that fix.

@@ -8,6 +8,6 @@
 
 **Fix.** `plan_restripe` aborts if any planned target is outside the requested placement.
 
-**Test.** In `crates/client/tests/system/shard_syncs/placement.rs`: `a_restripe_aborts_instead_of_using_a_server_outside_its_list`.
+**Test.** In `crates/system-tests/tests/system/shard_syncs/placement.rs`: `a_restripe_aborts_instead_of_using_a_server_outside_its_list`.
 
 **Cost.** Such a command must be repeated once the server is back.

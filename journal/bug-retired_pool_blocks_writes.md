@@ -10,7 +10,7 @@
 each pool in which a writer finds too few failure domains. A migration into such a pool still aborts. The first attempt gave `ENOSPC`, which
 would have ended jobs after a pool's rename.
 
-**Test.** In `crates/client/tests/system/shard_syncs/placement.rs`:
+**Test.** In `crates/system-tests/tests/system/shard_syncs/placement.rs`:
 `a_file_of_a_retired_pool_uses_the_other_servers_but_no_migration_into_it_succeeds`.
 
 **Cost.** Such files use the space of other pools, and stay there if the pool returns.

@@ -8,6 +8,6 @@
 
 **Fix.** It ignores the epoch of a foreign label too.
 
-**Test.** `the_epoch_in_the_label_of_another_cluster_is_no_evidence_of_a_rollback` in `crates/client/tests/system/old_state.rs`.
+**Test.** `the_epoch_in_the_label_of_another_cluster_is_no_evidence_of_a_rollback` in `crates/system-tests/tests/system/old_state.rs`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The leader commits the credential name of each registration, so it also knows it for a server that is down. It refuses to revoke that of a server that is not removed. Revoking a server's name fails with the name of its credential, if that differs and stays valid.
 
-**Test.** `a_revocation_checks_the_credentials_of_the_servers` in `crates/client/tests/system/capabilities.rs`.
+**Test.** `a_revocation_checks_the_credentials_of_the_servers` in `crates/system-tests/tests/system/capabilities.rs`.
 
 **Cost.** One table and one command.

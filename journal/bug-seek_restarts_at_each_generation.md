@@ -8,6 +8,6 @@
 
 **Fix.** Both continue at the first offset that they have not examined.
 
-**Test.** `a_seek_keeps_its_progress_in_a_new_generation` in `crates/client/tests/system/frequent_truncates.rs`.
+**Test.** `a_seek_keeps_its_progress_in_a_new_generation` in `crates/system-tests/tests/system/frequent_truncates.rs`.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ The reproducer's longest call fell from 20 s to 0.6 s beside truncates. Beside m
 
 The longest hold at the first refusal was tried too. It stopped the migrations after 0.6 s instead of 1.4 s, but the first write still took 6.9 s, against 6.5 s, and later ones up to 2.8 s. The rest is probably the round trips for new connections to the new servers.
 
-**Test.** `truncates_and_migrations_starve_no_client_on_a_delayed_link` and `a_restripe_waits_for_the_hold_of_a_slow_client` in `crates/client/tests/system/frequent_truncates.rs`.
+**Test.** `truncates_and_migrations_starve_no_client_on_a_delayed_link` and `a_restripe_waits_for_the_hold_of_a_slow_client` in `crates/system-tests/tests/system/frequent_truncates.rs`.
 
 **Cost.** Beside such a client, repeated truncates and migrations of its file take up to 2.5 s longer each.

@@ -8,6 +8,6 @@
 
 **Fix.** It waits whenever the other unlinked files' bytes would make it fit.
 
-**Test.** `a_closed_orphan_refuses_no_write_to_another_orphan` in `crates/client/tests/system/quotas.rs`.
+**Test.** `a_closed_orphan_refuses_no_write_to_another_orphan` in `crates/system-tests/tests/system/quotas.rs`.
 
 **Cost.** `EDQUOT` takes 4 s if those files are really open, as it does for a linked file.

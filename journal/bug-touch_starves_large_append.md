@@ -8,6 +8,6 @@
 
 **Fix.** The copy continues after its last applied piece. That piece either stays, or a truncate has discarded it, and then it must not be copied again either.
 
-**Test.** `an_append_across_many_stripe_units_keeps_its_progress_in_a_new_generation` in `crates/client/tests/system/frequent_truncates.rs`.
+**Test.** `an_append_across_many_stripe_units_keeps_its_progress_in_a_new_generation` in `crates/system-tests/tests/system/frequent_truncates.rs`.
 
 **Cost.** None.

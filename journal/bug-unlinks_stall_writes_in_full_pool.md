@@ -11,6 +11,6 @@ writes wait, so serialized requests each used their whole timeout.
 
 **Rejected.** Counting only the unlinks that free enough. The leader does not know the size of an unsealed file.
 
-**Test.** `unlinks_of_files_that_stay_open_delay_enospc_only_until_its_timeout` in `crates/client/tests/system/space/unlinks.rs`.
+**Test.** `unlinks_of_files_that_stay_open_delay_enospc_only_until_its_timeout` in `crates/system-tests/tests/system/space/unlinks.rs`.
 
 **Cost.** A write after an unlink in that interval or pause can get `ENOSPC` too early, as in 0.3.0.

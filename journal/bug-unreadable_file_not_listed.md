@@ -9,6 +9,6 @@
 **Fix.** The survey asks the targets that report damage for their damaged replicas. A file whose reachable members are all damaged needs its
 unreachable ones.
 
-**Test.** `a_file_is_unavailable_while_its_only_reachable_copy_is_damaged` in `crates/client/tests/system/status.rs`.
+**Test.** `a_file_is_unavailable_while_its_only_reachable_copy_is_damaged` in `crates/system-tests/tests/system/status.rs`.
 
 **Cost.** During an outage, a survey also reads the index of each damaged target.

@@ -10,7 +10,7 @@
 A client does the same among its own writes to an open file within one generation, which covers the file's other objects.
 
 **Test.** `a_write_changes_the_times_without_a_stat_before_the_clock_catches_up`, `a_write_just_after_a_small_step_changes_the_time` and
-`a_write_to_another_object_after_a_small_step_changes_the_time` in `crates/client/tests/system/clock_steps.rs`. They failed without the fix.
+`a_write_to_another_object_after_a_small_step_changes_the_time` in `crates/system-tests/tests/system/clock_steps.rs`. They failed without the fix.
 
 **Cost.** Each write takes one more mutex in the client.
 

@@ -10,7 +10,7 @@ next batch of orphans, and the controller knew nothing of the unlink.
 **Fix.** The controller records in which pools a file with data has lost its last name. For 3 s, no route there is marked as full, and a refused
 allocation gets the new error `AwaitingDeletion`. The client repeats both for at most 4 s.
 
-**Test.** `a_write_waits_for_the_space_of_an_unlinked_file` in `crates/client/tests/system/space/unlinks.rs`, which failed without the fix. The
+**Test.** `a_write_waits_for_the_space_of_an_unlinked_file` in `crates/system-tests/tests/system/space/unlinks.rs`, which failed without the fix. The
 other test there checks the bound.
 
 **Cost.** `ENOSPC` takes about 3 s after an unlink that frees too little. An unlink reads the file's record once more, and locks the cluster map.

@@ -10,6 +10,6 @@
 
 **Rejected.** Resetting the time of any file at its `stat`. A leader whose clock is wrongly in the past would then overwrite the times of all files that are listed.
 
-**Test.** `a_chmod_replaces_the_change_time` and the others in `crates/client/tests/system/clock_steps.rs`. They failed without the fix. The tester's script passed on a test build.
+**Test.** `a_chmod_replaces_the_change_time` and the others in `crates/system-tests/tests/system/clock_steps.rs`. They failed without the fix. The tester's script passed on a test build.
 
 **Cost.** Such a command reads the file's record once more. There is a new request and a new command.

@@ -14,7 +14,7 @@ A step back of the leader's own clock had that effect too. The first write to a 
 
 The leader does not know the objects' times of an unsealed file. So the `stat` or seal that finds one in the future makes the leader set both times to its clock, in a new generation. An object keeps only its latest time, so nothing tells whether a write was hidden, and the reset assumes one. A seal omits it if the last writer left before the step.
 
-**Test.** `a_write_replaces_a_modification_time_in_the_future` and `a_write_replaces_the_time_of_a_sealed_file_after_the_clock_steps_back` in `crates/client/tests/system/files.rs`, and `a_clock_is_corrected_only_by_its_proven_error`. `a_write_to_an_open_file_replaces_its_times` and `a_seal_replaces_the_times_that_have_hidden_a_write` cover the reset, and failed without it.
+**Test.** `a_write_replaces_a_modification_time_in_the_future` and `a_write_replaces_the_time_of_a_sealed_file_after_the_clock_steps_back` in `crates/system-tests/tests/system/files.rs`, and `a_clock_is_corrected_only_by_its_proven_error`. `a_write_to_an_open_file_replaces_its_times` and `a_seal_replaces_the_times_that_have_hidden_a_write` cover the reset, and failed without it.
 
 **Cost.** A file that is open for writing during a step can get new times without a write. A seal after a write reads the inode.
 

@@ -30,7 +30,7 @@ other changes are included. The parts of the cache were not measured separately.
 | `unlink` | 434–549 | 269–367 | 19.3–23.4 | 18.8–20.9 |
 | `ls-l-cold` | 20 | 327–538 | 110.6 | 2.3–3.3 |
 
-Request counts, from `crates/client/tests/system/cache.rs`: reading six stripe units in 1,000-byte calls takes 6
+Request counts, from `crates/system-tests/tests/system/cache.rs`: reading six stripe units in 1,000-byte calls takes 6
 requests, and none the second time. Listing 201 entries, then looking up and querying each, takes 4, and then 1.
 
 In that version cold random reads lost 30%, because a small read fetched its 64 KiB block, and unlink was slower,

@@ -1,7 +1,7 @@
 //! No mutant of a message or a file may cause a panic or a huge allocation.
 
 #[allow(dead_code, reason = "the client's tests use the rest")]
-#[path = "../../../client/tests/system/fixture.rs"]
+#[path = "../../../system-tests/tests/system/fixture.rs"]
 mod fixture;
 #[allow(dead_code, reason = "the consensus tests use the rest")]
 #[path = "../../../consensus/tests/raft/cluster.rs"]
