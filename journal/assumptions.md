@@ -35,7 +35,7 @@ flush was missing.
 | An interrupt that precedes the handler's return is repeated | fuser `lib.rs` | Holds. |
 | A dropped reply does not hang its caller | fuser `reply.rs` | Holds. It sends `EIO`. |
 | Only direct reads name a lock owner | `file.c`, `fuse_direct_io`, `fuse_do_readfolio`, `fuse_send_readpages` | Holds. |
-| A write carries the descriptor's current `O_APPEND` | `file.c`, `fuse_write_flags` | Holds. The flags of one call are not sent, as docs/semantics.md says. |
+| A write carries the descriptor's current `O_APPEND` | `file.c`, `fuse_write_flags` | Holds. The flags of one call are not sent, as docs/user/semantics.md says. |
 | Appends and writes past the cached size are serialized, and others run in parallel | `file.c`, `fuse_dio_lock` | Holds. |
 | A completed write makes the kernel discard the size of a short read in flight | `file.c`, `fuse_write_update_attr`, `fuse_read_update_size` | Holds. |
 | `sendfile` uses the page cache despite direct I/O | `file.c`, `fuse_splice_read` | Holds. |

@@ -8,7 +8,7 @@ The section "The kernel's size" describes 0.1.0. [kernel-cache.md](kernel-cache.
 [small-files.md](small-files.md) later let the kernel cache directories.
 
 **Problem.** Nothing was cached. An open at depth d cost 2d + 2 metadata requests, each confirmed by a quorum, and
-each small read was a confirmed round trip. [leases.md](../docs/leases.md#read-leases) describes the leases.
+each small read was a confirmed round trip. [leases.md](../docs/internals/leases.md#read-leases) describes the leases.
 
 ## Gains
 
@@ -92,7 +92,7 @@ offset with the kernel's size before they send a request, so the mount can only 
 
 ## What stays behind, and why
 
-[performance.md](../docs/performance.md#other-workloads) has the figures.
+[performance.md](../docs/operator/performance.md#other-workloads) has the figures.
 
 - **Creates and unlinks in one directory.** The kernel holds the directory's lock until the reply, so a mount makes one
   commit at a time. A create is now one request, and still took 3.4 ms. A profile of all nodes during 1,000 creates has

@@ -3,7 +3,7 @@
 **Conclusion.** On one disk, 512 writers reach the rate of a minimal program with the same scheme, and
 [the disk is the limit](#drain-mpi-on-disk). On tmpfs and with one writer the goals are missed, and reads are slower than with two copies. There
 [the CPUs are the limit](#cpu-time-of-a-write), and each MiB costs five requests where it cost one or two. No single variant gains over 11%.
-Fragments stay at 128 KiB or more. [performance.md](../docs/performance.md#main-job) has the current figures.
+Fragments stay at 128 KiB or more. [performance.md](../docs/operator/performance.md#main-job) has the current figures.
 
 The variants of the second round are in `c4d5654`. They ran in random order, three times each, with 8 servers and 4 mounts. Figures are median MiB/s.
 "8 cores" is a virtual machine with AVX-512 and builds without LTO, whose speed changed by up to 2 times between series. "32 cores" has VAES without AVX-512, and release builds.

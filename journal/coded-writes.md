@@ -1,7 +1,7 @@
 # Coded writes
 
 **Conclusion.** Coded writes are 3.4 to 3.6 times as fast as two copies on 12 storage machines, and their slowest write takes a sixth to a
-tenth of the time. [scaling.md](../docs/scaling.md#12-servers) has the figures, and [coded-path.md](coded-path.md) those of one machine.
+tenth of the time. [scaling.md](../docs/operator/scaling.md#12-servers) has the figures, and [coded-path.md](coded-path.md) those of one machine.
 
 **Problem.** Two copies limit a checkpoint to half of the disks' bandwidth, and writers collect at the slowest server. The client
 should encode each large write, send the fragments to the least loaded shards, and commit a small reference to the object.

@@ -1,10 +1,10 @@
 # The fault audit
 
 **Conclusion.** Checking the recorded calls of real mounts found wrong results and stalls, above all under saturation, on
-slow disks and in the kernel's cache. Runs and findings are in chronological order. [guarantees.md](../docs/guarantees.md)
+slow disks and in the kernel's cache. Runs and findings are in chronological order. [guarantees.md](../docs/user/guarantees.md)
 has the current state.
 
-The audit is independent of the product's code. It lists the promises (docs/guarantees.md),
+The audit is independent of the product's code. It lists the promises (docs/user/guarantees.md),
 records every POSIX call on real mounts while nodes fail, and checks the record.
 
 ## Design
@@ -265,7 +265,7 @@ these promises, or only in part:
 ## After page leases
 
 Six harness runs at 12a79c7 all had violations; eight at a995c8c had no wrong result. Of 25 simulator ranges of 4,000 seeds at a995c8c,
-20 finished and five reached their timeout. Eleven seeds failed. Ten showed [known issues](../README.md#known-issues).
+20 finished and five reached their timeout. Eleven seeds failed. Ten showed [known issues](../docs/known-issues.md).
 The other, 73077, is a false difference in `mirror verify`: a covered version was absent while its overwrite was uncommitted.
 
 ## Coded files on separate machines
@@ -310,7 +310,7 @@ had an archive tier, and ended with full redundancy, a clean `fsck` and no leak.
 | 37 | 5 metadata, 10 storage, 4 clients; two parities | 2751 to 2754 | 66 | 5.6 million | 125 | 687 stalls of up to 11.1 s, 4 `Inconclusive` |
 
 Runs 36 and 37 ran in parallel. Each client had two hard mounts, a soft one and 24 saturating threads, which used all of the storage machines' 2 cores. The schedule of run 21 was not kept, so
-theirs is new; [guarantees.md](../docs/guarantees.md#measured-stalls) lists its kinds. A fault began about every 24 s, without a wait for full redundancy. Each run had three power losses of all servers.
+theirs is new; [guarantees.md](../docs/user/guarantees.md#measured-stalls) lists its kinds. A fault began about every 24 s, without a wait for full redundancy. Each run had three power losses of all servers.
 Run 37 lost two servers for good 100 s before its end, and had no degraded object 19 s after their removal. The harness skips `settle` after a violation, so for run 35 we restarted the kept disks and ran it then.
 
 | | Finding | Evidence |

@@ -2,7 +2,7 @@
 
 **Decision.** One fair queue with a window sized by delay stands before each disk, and before each client's sends. It replaces the latency
 feedback and guaranteed ratios of [io-classes.md](io-classes.md), the disk's two-halves queue, the import window and the priority of overdue
-attempts. [flow-control.md](../docs/flow-control.md) has the rules. **Saturation beside a throttled server or frequent fences can still
+attempts. [flow-control.md](../docs/internals/flow-control.md) has the rules. **Saturation beside a throttled server or frequent fences can still
 pass 5 s**; see [slow-targets.md](slow-targets.md#open).
 
 ## Problem

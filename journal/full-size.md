@@ -5,7 +5,7 @@ left the jobs 60% of their throughput, and 96% in a build whose migration rate f
 on slow destinations, which replacing those did not fully solve; [hot-files.md](hot-files.md#one-object-of-many) has the
 later rule.
 
-**Problem.** Everything about scale was argued on paper or measured on one machine. `docs/scaling.md` describes the
+**Problem.** Everything about scale was argued on paper or measured on one machine. `docs/operator/scaling.md` describes the
 machines and the commands. This file has every run, and what the failed ones changed.
 
 ## The load generator

@@ -150,4 +150,4 @@ that its own user could run, except `ETXTBSY`.
 | Zeros at the end of a `sendfile` whose caller the kernel preempts for a whole extending write | `filemap.c:2938` takes the page without its lock, and `2950` reads the size. A direct write drops that page before its request (`fuse_direct_io`), and `NOTIFY_STORE` raises the size before it copies, so the mount cannot fill the page first. | From the source only. It needs full preemption. The stored data is intact, and `O_DIRECT` avoids it (`splice.c:989`). |
 | `ETXTBSY` | `open.c:881` counts writers in the local inode. | Local to a mount. A cluster-wide lock was not built. |
 
-Two mounts can also [truncate at once with dirty pages](bug-K18_concurrent_truncates_with_dirty_pages.md).
+Two mounts can also [truncate at once with dirty pages](bugs/K18_concurrent_truncates_with_dirty_pages.md).

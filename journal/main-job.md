@@ -2,7 +2,7 @@
 
 **Conclusion.** With two copies, in runs of at least 15 s on disk, the target of twice Ceph's bandwidth was met with small
 records (2.6 x) and missed with 1 MiB records (0.75 x), where the disk is the limit. The short runs of the first table
-overstate the lead. [coded-writes.md](coded-writes.md) has the next step, and [performance.md](../docs/performance.md) the
+overstate the lead. [coded-writes.md](coded-writes.md) has the next step, and [performance.md](../docs/operator/performance.md) the
 current figures.
 
 **Job.** A parallel program writes one checkpoint file through 4 mounts while 2 of 8 storage servers are drained:
@@ -53,7 +53,7 @@ to 47 s. Against Ceph, `drain-growing` reached 351 and 399 MiB/s, `drain` 232 an
 - The overwrite guarantee of [io-classes.md](io-classes.md#overwrites-and-growth) makes `drain` last 34 to 44 s, against Ceph's
   5 to 6, and yet the writers kept only 47% of `overwrite`. That reference ran for 15 s and varied from 262 to 600 MiB/s.
 
-With equal sizes and direct writes ([performance.md](../docs/performance.md#main-job)), Ceph is still ahead in `drain-growing`. Without a drain the two are level, at the
+With equal sizes and direct writes ([performance.md](../docs/operator/performance.md#main-job)), Ceph is still ahead in `drain-growing`. Without a drain the two are level, at the
 disk's limit. Ceph's drain ends in 2 to 5 s and ours in 12 to 28, during which a quarter of the replicas have a third copy. `ce5f36d` has the same rate,
 so the direct writes' gain is not visible at this size; its slowest write is 2 to 3 times as long.
 
@@ -130,8 +130,8 @@ of `drain` took 6.9 to 17 s in Ceph. CPU time is the whole machine's. Ceph used 
 | A drain keeps 75% of the bandwidth, in runs of 15 s | Disk: `drain-growing` 89%, `drain-small` 112% | Met | |
 | | Disk: `drain` 55%, and 43 to 83% by round | Missed | [A third copy](direct-writes.md#overwrites-during-a-drain) |
 | | tmpfs, in shorter runs: 82 to 85% | Not shown | |
-| A drain keeps 85% on separate machines | 90 to 92% [at 400 servers](../docs/scaling.md#main-job), with an earlier build | Met | |
-| | 58% when 2 of 8 servers with equal link limits drain | Missed | [Six servers carry the load of eight](../docs/performance.md#migration) |
+| A drain keeps 85% on separate machines | 90 to 92% [at 400 servers](../docs/operator/scaling.md#main-job), with an earlier build | Met | |
+| | 58% when 2 of 8 servers with equal link limits drain | Missed | [Six servers carry the load of eight](../docs/operator/performance.md#migration) |
 | Warm reads: 2 x the fastest peer | tmpfs: `wide-strided` 7,237 MiB/s, 4.0 x; `segmented` 6,834, 2.1 x; `small-strided` 2,054, 2.2 x. Disk: `drain-small` 1,827, 2.1 x | Met | |
 | | Disk: `small-strided` 1,685, 1.9 x | Missed | [Wake-ups](write-path.md#small-records-and-single-writers-still-missed) |
 | Cold reads: 2 x, or 85% of fio's 3,559 | `wide-strided` 2,992, 2.8 x and 84%; `drain-growing` 2,813, 2.2 x | Met | |
@@ -141,12 +141,12 @@ of `drain` took 6.9 to 17 s in Ceph. CPU time is the whole machine's. Ceph used 
 | No write over 1 s, or 3 x bytes in flight / bandwidth | All cases on tmpfs, and four on disk | Met | |
 | | Disk: `drain-growing` 6.0 to 8.6 s against 3.2; `wide-strided` 3.8 to 5.2 against 2.9; one `drain` 1.1 s | Missed | [Writers collect at the slowest target](direct-writes.md#rotated-rows) |
 | A server killed under 512 writers: no write over 2.5 s | 0.9 to 1.1 s in three runs of `wide-strided` on tmpfs, with a `--during` command that kills one | Met | |
-| One writer of 4 KiB: 1.5 x a flush, the hops and FUSE | 0.5 to 1.4 ms [for 1 to 8 KiB](../docs/performance.md#other-workloads), against the roofline's 0.30 on tmpfs | Missed | [Traces](write-path.md#small-records-and-single-writers-still-missed) |
+| One writer of 4 KiB: 1.5 x a flush, the hops and FUSE | 0.5 to 1.4 ms [for 1 to 8 KiB](../docs/operator/performance.md#other-workloads), against the roofline's 0.30 on tmpfs | Missed | [Traces](write-path.md#small-records-and-single-writers-still-missed) |
 
-On a saturated disk a write can thus take over 5 s: [time in a server's queue is not bounded](../docs/guarantees.md#limits).
+On a saturated disk a write can thus take over 5 s: [time in a server's queue is not bounded](../docs/user/guarantees.md#limits).
 
 A saturated disk is written past the page cache, so the read-back of the 1 MiB cases counts as cold; the peer's cache was not dropped. `ce5f36d`
-reads `drain-growing` back from memory, at 5,307 MiB/s. [`server.write_cache_bytes`](../docs/configuration.md) chooses that behaviour.
+reads `drain-growing` back from memory, at 5,307 MiB/s. [`server.write_cache_bytes`](../docs/operator/configuration.md) chooses that behaviour.
 
 Only Ceph ran on disk, and only MooseFS on tmpfs, where its drains did not end within 40 s. The tmpfs runs are short because these virtual
 machines [slow down on fresh memory](write-path.md#long-runs-measure-the-hypervisors-memory).

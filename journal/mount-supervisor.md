@@ -2,7 +2,7 @@
 
 **Conclusion.** A supervisor keeps `/dev/fuse` and a memory file. The worker records its handles, locks and the IDs of its
 changes there, and the next worker repeats each resent request under the recorded IDs. On kernels that can resend, an
-upgrade is a kill, so the crash path is the one that runs. [docs/mount.md](../docs/mount.md) has the design.
+upgrade is a kill, so the crash path is the one that runs. [docs/operator/mount.md](../docs/operator/mount.md) has the design.
 
 **Problem.** Any restart of a mount ended every job on its node with `ENOTCONN`. The kernel can resend the requests of a
 dead worker, but a resent append was then applied twice.

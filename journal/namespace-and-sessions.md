@@ -51,4 +51,4 @@ At 1162ce60, seed 252981 was the one failure among 19,500. A client released its
 arrived at 20.3, although the client had sent none since the release, and took the lock again. The leader never asks the client about such a lock.
 
 Asking after every first grant would be unsafe, because a client whose create is unanswered does not know the file yet and would release it. Asking only
-after a `GetLayout` that found no lock works, and is [the fix](bug-K20_late_layout_request.md).
+after a `GetLayout` that found no lock works, and is [the fix](bugs/K20_late_layout_request.md).

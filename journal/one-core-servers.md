@@ -4,7 +4,7 @@
 copies get their class's share only of disks, so on a saturated CPU they still halve a checkpoint's bandwidth, and writes take up to 7.8 s. The runs on
 400 servers wait for that.
 
-[docs/scaling.md](../docs/scaling.md#62-servers) describes the machines and the load. Each row is one run of two jobs. **Background** means that four
+[docs/operator/scaling.md](../docs/operator/scaling.md#62-servers) describes the machines and the load. Each row is one run of two jobs. **Background** means that four
 servers join, four drain, 5,000 files of 256 KiB migrate and 1 GiB is restored, all from second 5. The builds also differ in other work on the data path.
 
 | Build | Background | MiB/s | Slowest write, read (s) | Slowest small call (s) |

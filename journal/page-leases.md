@@ -2,7 +2,7 @@
 
 **Decision.** The metadata leader protects a mount's pages and size while no other client can write. Otherwise one storage
 server per file coordinates the recalls, the objects' write sets remember which servers those are, and the writer publishes.
-[leases.md](../docs/leases.md#page-leases) has the rules.
+[leases.md](../docs/internals/leases.md#page-leases) has the rules.
 
 ## Problem
 

@@ -47,7 +47,7 @@ The stall of seconds was not reproduced.
 
 ## A deadlock in the root directory
 
-It was fixed later; see [bug-K17_root_directory_deadlock.md](bug-K17_root_directory_deadlock.md).
+It was fixed later; see [bugs/K17_root_directory_deadlock.md](bugs/K17_root_directory_deadlock.md).
 
 `lseek(SEEK_END)` holds a file's inode lock and waits for a refresh. `unlink` or `rename` holds the root directory's lock and waits for that inode lock.
 The refresh needs the root directory's lock if the secret directory is not in the dentry cache: before a worker's first call on itself, and after an eviction.
@@ -78,4 +78,4 @@ To reproduce it, open a file on a new mount, change its mode on another mount, a
 
 ## Late stores of a silent mount
 
-They are [compared with the stored bytes](bug-K14_late_store_replaces_synced_write.md).
+They are [compared with the stored bytes](bugs/K14_late_store_replaces_synced_write.md).

@@ -42,7 +42,7 @@ differed by [up to 1.9](slow-disks.md#one-slow-disk). With 2.4 s of writes in fl
 | Slowest write (s) | 2.9 | 4.3 | 4.8 | 4.6 | 4.5 | 5.1 | 4.7 | 6.3 |
 
 The last was the disk's return, which waited for the others' backlogs to end. With the earlier median as its reference, and 0.7 s of
-confirmation in place of 1 s, all stay under 5 s. [scaling.md](../docs/scaling.md) has the runs on machines.
+confirmation in place of 1 s, all stay under 5 s. [scaling.md](../docs/operator/scaling.md) has the runs on machines.
 
 ## Open
 

@@ -32,4 +32,4 @@ drained server was a last resort like a draining one. An open file's record has 
 ## Later changes
 
 The `bug-*.md` files on the headroom describe how the admission of copies became one check, and
-[bug-K16_replacements_do_not_fit.md](bug-K16_replacements_do_not_fit.md) what remains open.
+[bugs/K16_replacements_do_not_fit.md](bugs/K16_replacements_do_not_fit.md) what remains open.

@@ -6,7 +6,7 @@ calls over 5 s, and one of 8.7 s, under saturation during drains. None of these 
 These runs precede page leases.
 
 Each figure is the slowest call of any checked client during a fault and its recovery, in seconds, over all faults of that
-kind. The first of a pair is under [the harness's workload](../docs/testing.md#workload) at up to 100 MB/s per client machine, with
+kind. The first of a pair is under [the harness's workload](../docs/internals/testing.md#workload) at up to 100 MB/s per client machine, with
 continuous migrations, restripes and drains. The second is while 32 more threads per client machine saturate the cluster;
 `-` means that no such call was recorded. The cluster had five metadata replicas and six storage servers.
 
@@ -60,7 +60,7 @@ After an outage, the last waiting call returned this long after the restart or r
 
 | | One machine | 14 machines |
 |---|---|---|
-| Command | `stripefs-harness run --seconds 1800 --seed 1558 --disk-images --saturating-threads 32` | [`workload`, `check` and `settle`](../docs/testing.md#on-several-machines) on two client machines with three mounts each |
+| Command | `stripefs-harness run --seconds 1800 --seed 1558 --disk-images --saturating-threads 32` | [`workload`, `check` and `settle`](../docs/internals/testing.md#on-several-machines) on two client machines with three mounts each |
 | Hardware | A virtual machine with 8 cores, XFS images on tmpfs, Linux 7.3 | Virtual machines with 2 (servers) or 4 (client) cores, a tunnelled network with a round trip of at least 2 ms, Linux 7.3 |
 | Length and commit | 30 minutes at 4065a70, 3.9 million calls | 30 minutes at 4065a70, 4.8 million calls |
 | Faults | 189, most for up to 6.5 s; one server stayed down for 5 minutes | 66, most for about 7 s; one destroyed machine stayed away for 8 minutes |

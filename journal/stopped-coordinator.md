@@ -1,7 +1,7 @@
 # A stopped coordinator
 
 **Decision.** Subscriptions carry a digest of their coordinator's holders, and each holder reports its departure to the file's oldest
-object. Writers stop waiting for a stopped coordinator once all have left. [leases.md](../docs/leases.md#page-leases) has the rule.
+object. Writers stop waiting for a stopped coordinator once all have left. [leases.md](../docs/internals/leases.md#page-leases) has the rule.
 
 ## Problem
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Run the expected-failure tests of the README's known issues, and check that each shows its own symptom. Needs root."""
+"""Run the expected-failure tests of docs/known-issues.md, and check that each shows its own symptom. Needs root."""
 
 import argparse
 import enum
@@ -17,7 +17,7 @@ from pathlib import Path
 
 SUITE_DIRECTORY = Path(__file__).resolve().parent
 CASE_DIRECTORY = SUITE_DIRECTORY / "cases"
-README_PATH = SUITE_DIRECTORY.parent.parent / "README.md"
+TABLE_PATH = SUITE_DIRECTORY.parent.parent / "docs" / "known-issues.md"
 CPUS_PER_CASE = 4
 TIMEOUT_SECONDS = 420
 # The end of the namespaces removes a case's processes, mounts and data. As process 1, the shell reaps the daemons.
@@ -39,7 +39,7 @@ class Case:
 class Verdict(enum.Enum):
     EXPECTED_FAILURE = "failed as expected"
     NOT_TRIGGERED = "passed; the bug is intermittent"
-    FIXED = "FAILED: the bug is fixed: remove it from cases/, manifest.toml and the README"
+    FIXED = "FAILED: the bug is fixed: remove it from cases/, manifest.toml and docs/known-issues.md"
     OTHER_SYMPTOM = "FAILED: the symptom differs from manifest.toml"
     SETUP_FAILURE = "FAILED: the set-up failed"
     TIMEOUT = "FAILED: timeout"
@@ -53,10 +53,9 @@ def load_cases() -> dict[str, Case]:
     return {name: Case(CASE_DIRECTORY / f"{name}.py", **fields) for name, fields in manifest.items()}
 
 
-def parse_documented_names(readme_text: str) -> set[str]:
-    """Return the names in the last column of the tables under the heading "Known issues"."""
-    section = readme_text.partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    last_cells = re.findall(r"^\|.*\|(.*)\|$", section, re.MULTILINE)
+def parse_documented_names(markdown: str) -> set[str]:
+    """Return the names in the last column of the tables in `markdown`."""
+    last_cells = re.findall(r"^\|.*\|(.*)\|$", markdown, re.MULTILINE)
     return set(re.findall(r"`(\w+)`", " ".join(last_cells)))
 
 
@@ -135,7 +134,7 @@ def main() -> int:
     names_by_source = {
         "manifest.toml": set(cases),
         "cases/": {path.stem for path in CASE_DIRECTORY.glob("*.py")},
-        'the README\'s section "Known issues"': parse_documented_names(README_PATH.read_text()),
+        "docs/known-issues.md": parse_documented_names(TABLE_PATH.read_text()),
     }
     if mismatches := list_name_mismatches(names_by_source):
         sys.exit("\n".join(mismatches))

@@ -46,9 +46,9 @@ class RunnerTest(unittest.TestCase):
             self.assertEqual(run.run_cases(cases, Path("unused")), 3)
 
     def test_differing_names_are_reported(self) -> None:
-        readme_text = "\n## Known issues\n\n| `mv` | `EDQUOT` | `first`, `second` |\n\n## Other\n\n| a | `third` |\n"
-        names_by_source = {"README": run.parse_documented_names(readme_text), "manifest": {"first", "third"}}
-        self.assertEqual(run.list_name_mismatches(names_by_source), ["README lacks third", "manifest lacks second"])
+        markdown = "## Hangs\n\n| `mv` | `EDQUOT` | `first`, `second` |\n\nUse `third`.\n"
+        names_by_source = {"table": run.parse_documented_names(markdown), "manifest": {"first", "third"}}
+        self.assertEqual(run.list_name_mismatches(names_by_source), ["table lacks third", "manifest lacks second"])
 
 
 if __name__ == "__main__":

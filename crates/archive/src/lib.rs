@@ -1,7 +1,7 @@
 //! The archive tier: a directory or an S3 bucket that holds copies of files.
 //!
 //! A [`Tier`] stores objects. An [`Archive`] is one cluster's part of a tier, in the format of
-//! `docs/archive.md`, and a [`CopyReader`] reads ranges of one copy. All but [`open_tier`] follow the rules
+//! `docs/operator/archive.md`, and a [`CopyReader`] reads ranges of one copy. All but [`open_tier`] follow the rules
 //! of the deterministic simulator.
 
 mod archive;

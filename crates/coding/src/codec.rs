@@ -1,4 +1,4 @@
-//! The code, which is a stored format: `docs/storage-format.md` specifies it.
+//! The code, which is a stored format: `docs/internals/storage-format.md` specifies it.
 
 use std::sync::{Arc, LazyLock};
 

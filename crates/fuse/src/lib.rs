@@ -2,7 +2,7 @@
 //!
 //! A supervisor process holds the [`Mount`], and one [`Worker`] process after another serves it. [`control`]
 //! queries a mount from any process without a credential.
-//! `docs/semantics.md` lists the behaviour that programs see.
+//! `docs/user/semantics.md` lists the behaviour that programs see.
 //!
 //! A request passes through `dispatch` (FUSE arguments), `request` (tasks and interrupts), `operations`
 //! (library calls) and `reply`. `kernel_inode` handles the size and the pages that the kernel caches

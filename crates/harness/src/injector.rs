@@ -344,7 +344,7 @@ impl Injector<'_> {
         configurations.iter().try_for_each(|(node, configuration)| restart_node(*node, configuration))
     }
 
-    /// Follows the procedure in docs/operations.md.
+    /// Follows the procedure in docs/operator/operations.md.
     fn restart_in_turn(&mut self, nodes: &[NodeName]) -> Result<()> {
         for &node in nodes {
             self.administrator.wait_until_stoppable((node.kind == NodeKind::Storage).then_some(node))?;

@@ -1,4 +1,4 @@
-//! The fault harness for real processes and mounts. docs/testing.md describes its use.
+//! The fault harness for real processes and mounts. docs/internals/testing.md describes its use.
 
 mod administrator;
 mod cell;

@@ -1,4 +1,4 @@
-//! The archive tier's settings, and the descriptions of the copies in it. `docs/archive.md` has the format.
+//! The archive tier's settings, and the descriptions of the copies in it. `docs/operator/archive.md` has the format.
 
 use std::fmt;
 use std::path::PathBuf;

@@ -1,4 +1,4 @@
-//! Backups of the metadata. `docs/storage-format.md` has their format.
+//! Backups of the metadata. `docs/internals/storage-format.md` has their format.
 
 use std::net::SocketAddr;
 

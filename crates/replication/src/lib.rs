@@ -1,7 +1,7 @@
 //! The replication and reconfiguration protocol of one object, as a synchronous state machine.
 //!
 //! A [`Replica`] has no socket, disk or clock. Its driver calls the `handle_*` methods and then performs
-//! the [`Output`]s from [`Replica::poll_output`] in order. `docs/protocol.md` gives the safety argument.
+//! the [`Output`]s from [`Replica::poll_output`] in order. `docs/internals/protocol.md` gives the safety argument.
 
 mod fencing;
 mod interface;

@@ -1,6 +1,6 @@
 //! Benchmarks of the metadata service. Each prints one line of JSON per phase, and fails on a wrong answer.
 //!
-//! `docs/scaling.md` has the results of `load` and `scale`, and `docs/performance.md` those of `calls`.
+//! `docs/operator/scaling.md` has the results of `load` and `scale`, and `docs/operator/performance.md` those of `calls`.
 
 mod calls;
 mod load;

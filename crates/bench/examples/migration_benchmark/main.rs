@@ -1,7 +1,7 @@
 //! Migration benchmarks on a local cluster whose servers have separate bandwidth limits.
 //!
 //! `cargo run --release -p stripefs-bench --example migration_benchmark -- SCENARIO` prints one line of JSON. It fails on an
-//! I/O error or a wrong byte. `docs/performance.md` has the results.
+//! I/O error or a wrong byte. `docs/operator/performance.md` has the results.
 
 mod bench;
 mod drain;

@@ -1,4 +1,4 @@
-//! Appends that are atomic across clients. `docs/protocol.md` describes the overflow.
+//! Appends that are atomic across clients. `docs/internals/protocol.md` describes the overflow.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -1,4 +1,4 @@
-//! Page leases, under which a mount's kernel keeps a file's size and pages. `docs/leases.md` describes them.
+//! Page leases, under which a mount's kernel keeps a file's size and pages. `docs/internals/leases.md` describes them.
 
 mod state;
 

@@ -1,4 +1,4 @@
-//! The archive tier. `docs/archive.md` describes it.
+//! The archive tier. `docs/operator/archive.md` describes it.
 //!
 //! An archive or release job is a queued migration that runs as one task (`job`, `upload`, `verification`). A
 //! restore is the fill of backed objects, which the file's reconciler starts.

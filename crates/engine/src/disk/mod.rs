@@ -1,4 +1,4 @@
-//! A [`Store`] on a directory. docs/storage-format.md describes the files.
+//! A [`Store`] on a directory. docs/internals/storage-format.md describes the files.
 
 mod damage;
 mod direct_reader;

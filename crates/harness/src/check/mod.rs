@@ -1,4 +1,4 @@
-//! Checks a history against the guarantees in docs/guarantees.md.
+//! Checks a history against the guarantees in docs/user/guarantees.md.
 
 mod availability;
 mod calls;

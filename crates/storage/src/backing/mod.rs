@@ -1,4 +1,4 @@
-//! Serves and fills backed objects. `docs/protocol.md` describes them.
+//! Serves and fills backed objects. `docs/internals/protocol.md` describes them.
 //!
 //! Everything here runs on the primary, and is lost when it is unloaded. The object's history records
 //! which bytes are still in the backing.

@@ -1,4 +1,4 @@
-//! A cluster that is set up as docs/operations.md describes, with a directory and an address for each machine.
+//! A cluster that is set up as docs/operator/operations.md describes, with a directory and an address for each machine.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

@@ -19,7 +19,7 @@ const HOSTILE_NAME: &str = "<b>a\nb\x1b[2J\u{9b}";
 const ESCAPED_NAME: &str = r"/<b>a\nb\u{1b}[2J\u{9b}";
 const ALERTS: &str = include_str!("../../../../packaging/monitoring/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../packaging/monitoring/dashboard.json");
-const MANUAL: &str = include_str!("../../../../docs/monitoring.md");
+const MANUAL: &str = include_str!("../../../../docs/operator/monitoring.md");
 
 struct ChildGuard(Child);
 

@@ -1,4 +1,4 @@
-//! The rolling restart of docs/operations.md.
+//! The rolling restart of docs/operator/operations.md.
 
 use std::os::unix::fs::FileExt;
 use std::thread;

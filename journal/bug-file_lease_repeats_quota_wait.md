@@ -1,12 +1,0 @@
-# At a full quota, each dirty page of a leased file waits 4 s (open)
-
-**Found by.** An independent tester (a model).
-
-**How it showed.** While an open, unlinked file filled the quota, an unlock after stores to 12 pages took 49 s with an `F_SETLEASE` lease, and 4 s without. 0.3.0 has it too.
-
-**Cause (from the source).** The lease [makes the mount's own open fail](bug-own_open_breaks_file_lease.md), so an invalidation writes the pages back.
-The kernel then sends each page after the previous reply, so they [share no timeout](bug-msync_at_full_quota_stalls.md).
-
-**Fix.** Not attempted, for lack of time.
-
-**Test.** The expected-failure test `file_lease_repeats_quota_wait`.

@@ -1,21 +1,0 @@
-# A write got ENOSPC just after the unlink that made room for it
-
-**Found by.** An independent tester (a model).
-
-**Symptom.** After the unlink of a full pool's only file, the next write got `ENOSPC` in 0.1 s. It succeeded 4 s later. 0.3.0 does the same.
-
-**Cause.** A write waited only from the deletion of a replica on. Before that, the leader waits for the report of the last close and for its
-next batch of orphans, and the controller knew nothing of the unlink.
-
-**Fix.** The controller records in which pools a file with data has lost its last name. For 3 s, no route there is marked as full, and a refused
-allocation gets the new error `AwaitingDeletion`. The client repeats both for at most 4 s.
-
-**Test.** `a_write_waits_for_the_space_of_an_unlinked_file` in `crates/system-tests/tests/system/space/unlinks.rs`, which failed without the fix. The
-other test there checks the bound.
-
-**Cost.** `ENOSPC` takes about 3 s after an unlink that frees too little. An unlink reads the file's record once more, and locks the cluster map.
-An earlier build's client cannot decode the new error.
-
-**Open.** An unlink within 6 s of the one that began an interval [begins no other](bug-unlinks_stall_writes_in_full_pool.md), as the expected failure
-`a_write_waits_for_the_second_of_two_unlinks` shows. By the source, the interval also ends too early for a file that is closed long after its unlink, or that the
-leader retains for 5 s after a stale handle. A new leader does not know of earlier unlinks.

@@ -1,0 +1,12 @@
+# The new path of a directory gave `ESTALE` while its old parent was busy
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** After another mount's `mv old/job new/`, each `open` of `new/job/data` failed while eight processes created and deleted files in `old`. 0.3.0 has the bug too.
+
+**Cause.** To move its entry, the kernel tries the old parent's lock, but does not wait for it.
+
+**Failed attempt.** After a blocked move, the mount looked up the old name, so that the kernel dropped its entry. The opens succeeded, but that
+[detached the mounts below the directory](blocked_move_detaches_submount.md), which is worse, so it was removed.
+
+**Test.** The expected-failure test `busy_parent_fails_moved_directory`.
