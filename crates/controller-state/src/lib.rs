@@ -20,6 +20,7 @@ pub mod restore;
 pub mod synthetic;
 #[cfg(test)]
 mod tests;
+pub mod version;
 
 pub use command::archive::start_archive_action;
 pub use command::copies::set_copy_count;
@@ -30,3 +31,4 @@ pub use command::revocation::list_revoked_names;
 pub use command::{FIRST_COMMAND_TAG, apply_command};
 pub use error::UpdateError;
 pub use migration::queue::start_migration;
+pub use version::get_cluster_version;

@@ -12,7 +12,7 @@ use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::archive::TierRecord;
 use stripefs_controller_state::record::tables::{Counters, FILES, SERVERS, TARGET_LINEAGES, TARGETS, TIER};
 use stripefs_controller_state::record::{FileOwner, FileRecord};
-use stripefs_layout::{BootTime, FileId, Generation, ServerId, TargetId, Timestamp};
+use stripefs_layout::{BootTime, ClusterVersion, FileId, Generation, ServerId, TargetId, Timestamp};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::space::Reservations;
 use stripefs_protocol::metadata::{FileError, MetadataError, ResetTimes};
@@ -58,6 +58,8 @@ pub struct Controller {
     pub(crate) time_resets: Mutex<BTreeMap<FileId, ResetTimes>>,
     pub(crate) capability_key: CapabilityKey,
     pub(crate) options: ControllerOptions,
+    /// A copy of the stored row, which may lag behind it.
+    pub(crate) cluster_version: tokio::sync::watch::Sender<ClusterVersion>,
     pub(crate) cluster: RwLock<ClusterMap>,
     /// One for each file that has a reconciler.
     pub(crate) mailboxes: Mutex<BTreeMap<FileId, Arc<Mailbox>>>,
@@ -123,7 +125,9 @@ impl Controller {
         options: ControllerOptions,
     ) -> Result<Arc<Self>, StoreError> {
         let tier = TIER.get_row(&*store.get_view(), &())?;
+        let cluster_version = stripefs_controller_state::get_cluster_version(&*store.get_view())?;
         let controller = Arc::new(Self {
+            cluster_version: tokio::sync::watch::Sender::new(cluster_version),
             runtime,
             transport,
             store,
@@ -167,6 +171,10 @@ impl Controller {
         controller.load_rollback_reason().map_err(|error| StoreError(error.to_string()))?;
         background::start_tasks(&controller);
         Ok(controller)
+    }
+
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        *self.cluster_version.borrow()
     }
 
     /// Ends all tasks. Requests that are waiting fail with `NotLeader`.

@@ -11,6 +11,7 @@ mod restriping;
 mod stripe;
 mod striping;
 mod time;
+mod version;
 
 pub use coding::*;
 pub use ids::*;
@@ -20,3 +21,4 @@ pub use restriping::{ComponentChange, StripingChange};
 pub use stripe::Stripe;
 pub use striping::*;
 pub use time::{BootTime, Timestamp};
+pub use version::ClusterVersion;

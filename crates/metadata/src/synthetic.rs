@@ -3,7 +3,7 @@
 use stripefs_consensus::{StoreError, Transaction};
 
 pub use stripefs_controller_state::synthetic::*;
-use stripefs_layout::{ClientId, FileId, Timestamp};
+use stripefs_layout::{ClientId, ClusterVersion, FileId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{Create, FileKind, MetadataError, Name, NewFile, RequestId, User};
 
@@ -20,7 +20,7 @@ pub fn create_root(
     now: Timestamp,
 ) -> Result<(), MetadataError> {
     let root = RootDirectory { mode: 0o777, ..RootDirectory::default() };
-    Ok(begin_term(transaction, root, key, now).map(drop)?)
+    Ok(begin_term(transaction, ClusterVersion::CURRENT, root, key, now).map(drop)?)
 }
 
 fn create_in_root(
@@ -32,7 +32,7 @@ fn create_in_root(
     let id = RequestId { client: ClientId(0), number: 0, watermark: 0 };
     let user = User { uid: 1000, gid: 1000, supplementary_groups: Vec::new() };
     let request = Create { id, user, parent: FileId::ROOT, name, mode: 0o755.into(), new_file, open: None };
-    let file = namespace::create_file(transaction, &request, crate::state::tables::SCHEMA_VERSION, now)?.file;
+    let file = namespace::create_file(transaction, &request, ClusterVersion::CURRENT.0, now)?.file;
     Ok(get_inode(transaction, file)?)
 }
 

@@ -19,7 +19,8 @@ use crate::state::{Change, Command, Reply};
 use crate::{MetadataStateMachine, RootDirectory};
 
 fn apply_change(view: &mut MemoryView, change: Change) -> Reply {
-    let command = Command { term: 1, time: Timestamp::default(), change }.encode_command();
+    let command = Command { term: 1, time: Timestamp::default(), change }
+        .encode_command(stripefs_layout::ClusterVersion::CURRENT);
     decode_value(&view.apply_command(&MetadataStateMachine, &command).unwrap()).unwrap()
 }
 

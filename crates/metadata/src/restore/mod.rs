@@ -134,7 +134,7 @@ impl Restore {
         let rows = decode_row_page(part, &mut self.last_key)?;
         self.state.update_rows(|transaction| {
             rows.into_iter().for_each(|(key, value)| transaction.put_value(key.into(), value.into()));
-            check_schema(transaction)
+            check_schema(transaction).map(drop)
         })
     }
 

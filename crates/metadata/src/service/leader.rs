@@ -12,7 +12,7 @@ use stripefs_controller_state::command::copies::check_domain_count;
 use stripefs_controller_state::list_revoked_names;
 use stripefs_controller_state::record::FileOwner;
 use stripefs_flow::{CreditPool, Flow, Rounds, Window};
-use stripefs_layout::{BootTime, Coding, DEFAULT_COPY_COUNT, FileId, Generation, Timestamp};
+use stripefs_layout::{BootTime, ClusterVersion, Coding, DEFAULT_COPY_COUNT, FileId, Generation, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{Create, MetadataError, NewFile, SetStriping};
 use stripefs_runtime::Runtime;
@@ -105,8 +105,12 @@ impl LayoutLocks for SharedSessions {
     }
 }
 
-async fn commit_command<T: DeserializeOwned>(store: &dyn ReplicatedStore, command: Command) -> Result<T> {
-    let reply: Reply = decode_value(&store.propose_command(command.encode_command()).await?)?;
+async fn commit_command<T: DeserializeOwned>(
+    store: &dyn ReplicatedStore,
+    version: ClusterVersion,
+    command: Command,
+) -> Result<T> {
+    let reply: Reply = decode_value(&store.propose_command(command.encode_command(version)).await?)?;
     Ok(decode_value(&reply?)?)
 }
 
@@ -126,10 +130,11 @@ impl Leader {
     pub async fn start(replica: &Replica, term: u64) -> Result<Arc<Self>> {
         let Replica { runtime, transport, store, options, .. } = replica;
         let view = store.get_view();
-        runtime.run_blocking(move || check_schema(&*view)).await?;
+        let version = runtime.run_blocking(move || check_schema(&*view)).await?.max(ClusterVersion::PREVIOUS);
         let change = Change::BeginTerm { root: options.root_directory, new_key: generate_key(runtime) };
         let key: CapabilityKey =
-            commit_command(&**store, Command { term, time: runtime.get_wall_time(), change }).await?;
+            commit_command(&**store, version, Command { term, time: runtime.get_wall_time(), change })
+                .await?;
 
         // No command of an earlier term applies from here on, so this view has every inherited session.
         let view = store.get_view();
@@ -249,7 +254,12 @@ impl Leader {
             None => None,
         };
         let command = Command { term: self.term, time: self.runtime.get_wall_time(), change };
-        let result = self.propose_before_deadline(id, commit_command(&*self.store, command)).await;
+        let result = self
+            .propose_before_deadline(
+                id,
+                commit_command(&*self.store, self.controller.get_cluster_version(), command),
+            )
+            .await;
         self.controller.notify_state_changed();
         result
     }

@@ -19,14 +19,15 @@ pub(crate) use sessions::SessionRecord;
 use stripefs_consensus::{StateMachine, StoreError, Transaction, View, decode_value, encode_value};
 use stripefs_controller_state::FIRST_COMMAND_TAG;
 use stripefs_controller_state::command::timeline::{MIN_SKIPPED_ID_COUNT, has_timeline};
-use stripefs_layout::{ClientId, FileId, ServerId, SessionId, Timestamp};
+use stripefs_controller_state::version::{get_cluster_version, raise_cluster_version};
+use stripefs_layout::{ClientId, ClusterVersion, FileId, ServerId, SessionId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
     Create, FileError, Link, MetadataError, Name, OpenSession, PauseMigrations, Rename, RequestId,
     ResetTimes, SetAttributes, SetCopyCount, SetExtendedAttribute, SetFileLock, SetQuota, SetStriping,
     StartArchiveAction, StartMigration, Unlink,
 };
-use tables::{CAPABILITY_KEY, LEADER_TERM, SCHEMA, SCHEMA_VERSION};
+use tables::{CAPABILITY_KEY, LEADER_TERM};
 
 use crate::failure::{Failure, Result};
 use crate::{RootDirectory, namespace, quota};
@@ -121,8 +122,9 @@ pub(crate) enum LockOutcome {
 }
 
 impl Command {
-    pub fn encode_command(&self) -> Vec<u8> {
-        encode_value(&(SCHEMA_VERSION, self))
+    /// The first byte is the cluster version, as the proposer knows it.
+    pub fn encode_command(&self, version: ClusterVersion) -> Vec<u8> {
+        encode_value(&(version, self))
     }
 }
 
@@ -213,17 +215,19 @@ impl Change {
 
 /// Later versions only add commands, tables and variants, so earlier commands and rows decode unchanged.
 fn check_schema_version(version: u8) -> Result<(), StoreError> {
-    if !(1..=SCHEMA_VERSION).contains(&version) {
+    if !(1..=ClusterVersion::CURRENT.0).contains(&version) {
         return Err(StoreError(format!(
-            "schema version {version} is not supported; this build supports versions 1 to {SCHEMA_VERSION}"
+            "schema version {version} is not supported; this build supports versions 1 to {}",
+            ClusterVersion::CURRENT
         )));
     }
     Ok(())
 }
 
 /// Fails if a later version of the schema initialized the store.
-pub(crate) fn check_schema(view: &dyn View) -> Result<(), StoreError> {
-    SCHEMA.get_row(view, &())?.map_or(Ok(()), check_schema_version)
+pub(crate) fn check_schema(view: &dyn View) -> Result<ClusterVersion, StoreError> {
+    let version = get_cluster_version(view)?;
+    check_schema_version(version.0).map(|()| version)
 }
 
 /// Skips the file and session IDs that clients may hold from changes that an unnoticed rollback has lost. The
@@ -241,12 +245,13 @@ fn skip_ids(transaction: &mut dyn Transaction, random_key: &CapabilityKey) -> Re
 
 pub(crate) fn begin_term(
     transaction: &mut dyn Transaction,
+    version: ClusterVersion,
     root: RootDirectory,
     new_key: CapabilityKey,
     now: Timestamp,
 ) -> Result<CapabilityKey> {
     check_schema(transaction)?;
-    SCHEMA.put_row(transaction, &(), &SCHEMA_VERSION);
+    raise_cluster_version(transaction, version)?;
     lock_index::migrate_all_locks(transaction)?;
     if let Some(key) = CAPABILITY_KEY.get_row(transaction, &())? {
         skip_ids(transaction, &new_key)?;
@@ -277,7 +282,9 @@ fn apply_change(
     is_final: &mut bool,
 ) -> Result<Bytes> {
     match change {
-        Change::BeginTerm { root, new_key } => encode_response(begin_term(transaction, root, new_key, now)),
+        Change::BeginTerm { root, new_key } => {
+            encode_response(begin_term(transaction, ClusterVersion(version), root, new_key, now))
+        }
         Change::Create(request) => {
             let attributes = namespace::create_file(transaction, &request, version, now)?;
             if let Some((session, _)) = request.open.filter(|_| version >= 4) {

@@ -16,10 +16,6 @@ use super::sessions::SessionRecord;
 use crate::namespace::{Inode, StoredEntry};
 use crate::quota::{Charge, QuotaRecord};
 
-/// The version of all rows and commands, and the first byte of each command.
-pub(crate) const SCHEMA_VERSION: u8 = 4;
-
-pub(crate) const SCHEMA: Table<(), u8> = Table::new(0);
 /// The latest term in which a leader began to serve.
 pub(crate) const LEADER_TERM: Table<(), u64> = Table::new(1);
 pub(crate) const COUNTERS: Table<(), Counters> = Table::new(2);

@@ -11,7 +11,8 @@ use super::tables::{CLIENTS, REPLIES};
 use super::*;
 
 fn apply_in_term(view: &mut MemoryView, term: u64, change: Change) -> Reply {
-    let command = Command { term, time: Timestamp::default(), change }.encode_command();
+    let command =
+        Command { term, time: Timestamp::default(), change }.encode_command(ClusterVersion::CURRENT);
     decode_value(&view.apply_command(&MetadataStateMachine, &command).unwrap()).unwrap()
 }
 
@@ -49,8 +50,11 @@ fn a_new_term_raises_an_earlier_schema_version_and_refuses_a_later_one() {
         encode_value(&(version, Command { term, time: Timestamp::default(), change: build_begin_term(1) }))
     };
     view.apply_command(&MetadataStateMachine, &encode_with_version(1, 1)).unwrap();
-    assert_eq!(SCHEMA.get_row(&view, &()), Ok(Some(SCHEMA_VERSION)));
-    let error = view.apply_command(&MetadataStateMachine, &encode_with_version(SCHEMA_VERSION + 1, 2));
+    view.apply_command(&MetadataStateMachine, &encode_with_version(4, 2)).unwrap();
+    view.apply_command(&MetadataStateMachine, &encode_with_version(3, 3)).unwrap();
+    assert_eq!(get_cluster_version(&view), Ok(ClusterVersion(4)));
+    let error =
+        view.apply_command(&MetadataStateMachine, &encode_with_version(ClusterVersion::CURRENT.0 + 1, 4));
     assert!(error.unwrap_err().0.contains("is not supported"));
 }
 
@@ -229,8 +233,9 @@ fn commands_and_rows_keep_their_encoding() {
     macro_rules! add_tables {
         ($($table:ident)*) => { [$(add_table(&mut schema, tables::$table)),*].len() };
     }
+    add_table(&mut schema, stripefs_controller_state::version::CLUSTER_VERSION);
     let table_count = add_tables! {
-        SCHEMA LEADER_TERM COUNTERS INODES ENTRIES EXTRA_LINKS EXTENDED_ATTRIBUTES ORPHANS CLIENTS REPLIES
+        LEADER_TERM COUNTERS INODES ENTRIES EXTRA_LINKS EXTENDED_ATTRIBUTES ORPHANS CLIENTS REPLIES
         SESSIONS FILE_LOCKS LOCKED_FILES CAPABILITY_KEY QUOTA_COUNT QUOTAS CHARGES UNCOUNTED_DIRECTORIES ORPHAN_PARENTS
         RETENTIONS RETAINED_FILES OWNED_LOCKS CLASSIFIED_LOCKS LOCK_CLASSES SESSION_LOCK_COUNTS SERVER_CREDENTIALS
         OPEN_FILES SWEEP_TIMER
