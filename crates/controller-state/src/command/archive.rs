@@ -125,7 +125,7 @@ pub fn advance_job(transaction: &mut dyn Transaction, command: AdvanceJob) -> Re
             })?;
         }
     }
-    Ok(update.store_record()?)
+    update.store_record()
 }
 
 fn begin_upload(update: &mut FileUpdate, migration: MigrationId, chunk_size: u32) -> Result<(), UpdateError> {
@@ -189,7 +189,7 @@ pub fn resume_restore(
         update.record.archive.restore_error = None;
         update.record.revision += 1;
     }
-    Ok(update.store_record()?)
+    update.store_record()
 }
 
 /// Queues a job behind the file's earlier migrations. The caller makes a retried request take effect once.

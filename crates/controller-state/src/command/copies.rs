@@ -88,5 +88,5 @@ pub fn set_copy_count(
         // Only the generation orders a manifest's label against a backup.
         update.record.start_barrier(None, false);
     }
-    Ok(update.store_record()?)
+    update.store_record()
 }

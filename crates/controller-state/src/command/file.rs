@@ -128,7 +128,7 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
     }
     object::retire_standbys(&mut update)?;
     migration::activate::update_phase(&mut update, command.now)?;
-    Ok(update.store_record()?)
+    update.store_record()
 }
 
 fn check_undrained(view: &dyn View, target: TargetId) -> Result<(), UpdateError> {

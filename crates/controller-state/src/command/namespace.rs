@@ -75,7 +75,7 @@ pub fn fence_writers(transaction: &mut dyn Transaction, file: FileId) -> Result<
     if update.record.seal_state == SealState::Unsealed {
         update.record.start_barrier(None, false);
     }
-    Ok(update.store_record()?)
+    update.store_record()
 }
 
 /// Sets the size, and the modification and change times.
@@ -95,7 +95,7 @@ pub fn truncate_file(
     record.size = size;
     record.stored_bytes = record.stored_bytes.min(size);
     (record.modification_time, record.change_time) = (now, now);
-    Ok(update.store_record()?)
+    update.store_record()
 }
 
 pub fn set_modification_time(
@@ -107,7 +107,7 @@ pub fn set_modification_time(
     let mut update = FileUpdate::load(transaction, file)?;
     update.record.start_barrier(None, true);
     (update.record.modification_time, update.record.change_time) = (time, now);
-    Ok(update.store_record()?)
+    update.store_record()
 }
 
 /// Replaces a change time in the future, which would hide a change of the inode at `now`. Ignores a file without a record.
@@ -140,7 +140,7 @@ pub fn set_striping(
     update.record.set_striping(striping.clone());
     update.record.revision += 1;
     update.record.start_barrier(None, false);
-    Ok(update.store_record()?)
+    update.store_record()
 }
 
 /// Ends the migrations of a file that is unlinked and unlocked, and retires its replicas.

@@ -51,7 +51,7 @@ pub fn cancel_migration(
     update.record.revision += 1;
     abort_migration(&mut update, id, "cancelled by an administrator".into(), now)?;
     retire_standbys(&mut update)?;
-    Ok(update.store_record()?)
+    update.store_record()
 }
 
 /// Ends the migrations of a file whose record is being deleted or replaced.

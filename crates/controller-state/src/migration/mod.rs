@@ -127,7 +127,7 @@ pub fn update_intent(
     {
         change(&mut migration.intent);
     }
-    Ok(update.store_record()?)
+    update.store_record()
 }
 
 /// Returns whether migration `id` was queued.

@@ -5,6 +5,7 @@ mod backing;
 mod file;
 pub mod freed;
 mod intent;
+mod invariants;
 mod label;
 mod lineage;
 mod membership;

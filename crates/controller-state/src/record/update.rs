@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stripefs_consensus::{StoreError, Table, Transaction, View};
 use stripefs_layout::{Epoch, FileId, Generation, ObjectId, ReplicaId, TargetId};
-use stripefs_protocol::metadata::FileError;
+use stripefs_protocol::metadata::{FileError, MetadataError};
 
 use super::tables::*;
 use super::{FileRecord, SealState, ShardLocation, ShardRecord};
@@ -92,6 +92,18 @@ impl FileRecord {
     }
 }
 
+/// Refuses a command that would corrupt a record, because a panic would stop every replica. Version 4 accepts the command.
+/// So does this version if the stored record has a violation too, since that file could otherwise never change again.
+pub(super) fn refuse_violation(view: &dyn View, file: FileId, violation: &str) -> Result<(), UpdateError> {
+    let is_stored_record_valid =
+        FILES.get_row(view, &file)?.is_none_or(|stored| stored.check_invariants().is_ok());
+    if is_stored_record_valid && crate::get_cluster_version(view)?.is_current() {
+        let reason = format!("the command would violate an invariant of file {file}: {violation}");
+        return Err(MetadataError::Unavailable(reason).into());
+    }
+    Ok(())
+}
+
 /// A file record that a command is changing. Dropping it discards the changes to the record and counters.
 pub struct FileUpdate<'a> {
     pub transaction: &'a mut dyn Transaction,
@@ -122,7 +134,7 @@ impl<'a> FileUpdate<'a> {
         self.record.generation
     }
 
-    pub fn store_record(mut self) -> Result<(), StoreError> {
+    pub fn store_record(mut self) -> Result<(), UpdateError> {
         update_groups(&mut self)?;
         let record = &mut self.record;
         if record.objects.is_empty() {
@@ -132,6 +144,12 @@ impl<'a> FileUpdate<'a> {
             }
         }
         record.invalidate_copies();
+        if let Err(violation) = record.check_invariants() {
+            if cfg!(any(debug_assertions, feature = "fault-injection")) {
+                panic!("file {} violates an invariant: {violation}: {record:?}", self.file);
+            }
+            refuse_violation(self.transaction, self.file, &violation)?;
+        }
         // The objects' servers learn the last epoch with the generation, and so can refute a state without it.
         if record.generation != self.previous.generation
             && !record.objects.is_empty()
@@ -148,7 +166,7 @@ impl<'a> FileUpdate<'a> {
         } else if self.previous.is_sealed && !entries.is_sealed && self.previous.object_count > 0 {
             SEAL_ENDS.put_row(self.transaction, &self.file, &self.counters.last_epoch);
         }
-        self.update_indexes(&entries, true)
+        Ok(self.update_indexes(&entries, true)?)
     }
 
     fn delete_seal_end(&mut self) -> Result<(), StoreError> {
