@@ -15,6 +15,6 @@ pub use interface::*;
 pub use memory::{LeaderChange, MemoryCluster, MemoryStore, MemoryView};
 #[cfg(any(test, feature = "testing"))]
 pub use raft::StateImport;
-pub use raft::{MAX_COMMAND_SIZE, RaftOptions, RaftStore, StateBuilder};
+pub use raft::{MAX_COMMAND_SIZE, RaftOptions, RaftStore, StateBuilder, StoredReplica};
 pub use row_page::{RowPage, decode_row_page, read_row_page};
 pub use table::{Key, Table, decode_value, encode_value};

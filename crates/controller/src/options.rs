@@ -53,6 +53,8 @@ pub struct ControllerOptions {
     pub tier_search_interval: Duration,
     /// The bytes of a file that each object of a new archive copy covers. At most 64 MiB.
     pub archive_chunk_size: u32,
+    /// Derives the random choices of placement from this and the file's ID, so that a test's placement repeats.
+    pub placement_seed: Option<u64>,
     /// Swaps on a readiness report from any epoch, and frees the sources on the strength of it. This loses
     /// acknowledged writes.
     #[cfg(feature = "fault-injection")]
@@ -94,6 +96,7 @@ impl Default for ControllerOptions {
             default_tier: None,
             tier_search_interval: Duration::from_secs(24 * 3600),
             archive_chunk_size: 16 << 20,
+            placement_seed: None,
             #[cfg(feature = "fault-injection")]
             skips_swap_epoch_check: false,
             #[cfg(feature = "fault-injection")]

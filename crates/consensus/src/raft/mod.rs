@@ -21,9 +21,9 @@ mod store;
 mod types;
 
 pub use options::RaftOptions;
-pub use state::StateBuilder;
 #[cfg(any(test, feature = "testing"))]
 pub use state::StateImport;
+pub use state::{StateBuilder, StoredReplica};
 pub use store::RaftStore;
 pub use types::MAX_COMMAND_SIZE;
 use types::{BATCH_SIZE, CommandBatch, Entry, LeaderId, LogId, Membership, Metrics, NodeId, Types, Vote};

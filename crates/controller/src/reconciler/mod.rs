@@ -42,6 +42,7 @@ use stripefs_controller_state::record::tables::{FILES, MIGRATIONS};
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord};
 use stripefs_layout::{BootTime, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ShardId};
 use stripefs_planning::cluster::{ClusterMap, TICK_INTERVAL};
+use stripefs_planning::hash::hash_pair;
 use stripefs_planning::shard_repairs::needs_relocation;
 use stripefs_protocol::backing::FillStatus;
 use stripefs_protocol::coding::SyncStatus;
@@ -179,7 +180,10 @@ impl Reconciler {
             file,
             mailbox,
             scan_permit,
-            seed: controller.runtime.get_random(),
+            seed: controller
+                .options
+                .placement_seed
+                .map_or_else(|| controller.runtime.get_random(), |seed| hash_pair(seed, file.0)),
             in_flight: FuturesUnordered::new(),
             is_proposing: false,
             proposal_backoff: Backoff::default(),

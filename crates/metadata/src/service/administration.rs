@@ -11,6 +11,7 @@ use stripefs_protocol::verification::VerifyCodewords;
 
 use super::Leader;
 use super::dispatch::encode_response;
+use super::pending_work::find_pending_work;
 use crate::failure::Result;
 use crate::namespace;
 use crate::state::Change;
@@ -23,6 +24,9 @@ impl Leader {
         self.confirm_term().await?;
         Ok(match request {
             Request::GetStatus(_) => encode_response::<GetStatus>(self.get_status().await?),
+            Request::FindPendingWork(_) => {
+                encode_response::<FindPendingWork>(self.read_applied_state(find_pending_work).await?)
+            }
             Request::ListUnreadableFiles(request) => {
                 encode_response::<ListUnreadableFiles>(controller.list_unreadable_files(request).await?)
             }

@@ -17,6 +17,7 @@ mod monitoring;
 mod own_changes;
 mod ownership;
 mod page_leases;
+mod pending_work;
 mod permits;
 mod point_reads;
 mod quota_usage;

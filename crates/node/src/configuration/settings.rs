@@ -85,6 +85,9 @@ define_settings!(MetadataSettings {
     /// How many metadata backups the archive tier keeps [default: 24]
     #[arg(long, value_name = "COUNT")]
     backup_count: Option<NonZeroU32>,
+    /// Makes placement repeat in each run of a test [default: random]
+    #[arg(long, value_name = "NUMBER")]
+    placement_seed: Option<u32>,
 });
 
 define_settings!(ServerSettings {

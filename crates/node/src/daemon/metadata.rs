@@ -147,6 +147,7 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
     if let Some(seconds) = configuration.metadata.repack_age_seconds {
         options.controller.repack_age = std::time::Duration::from_secs(seconds.into());
     }
+    options.controller.placement_seed = configuration.metadata.placement_seed.map(u64::from);
     let backup_seconds =
         configuration.metadata.backup_interval_seconds.unwrap_or(DEFAULT_BACKUP_INTERVAL_SECONDS);
     options.backup_schedule = (backup_seconds > 0).then(|| BackupSchedule {

@@ -61,11 +61,16 @@ define_requests! {
         ReadBackupPart => BackupPart,
         StoreBackup => (),
         RecordExistingBackups => (),
+        FindPendingWork => Option<String>,
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStatus;
+
+/// Describes some work that the leader has yet to finish in the background, if there is any.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindPendingWork;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MetadataReplicaStatus {

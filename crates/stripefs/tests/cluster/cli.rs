@@ -162,11 +162,9 @@ fn getstripe_skips_files_that_are_deleted_during_its_walk() {
         let mut child = command.stderr(std::process::Stdio::null()).spawn().unwrap();
         let mut lines = std::io::BufRead::lines(std::io::BufReader::new(child.stdout.take().unwrap()));
         lines.find(|line| line.as_ref().unwrap().contains("file-")).unwrap().unwrap();
-        let get_file_count = || cluster.query_json("status")["data"]["file_count"].as_u64().unwrap();
-        let old_file_count = get_file_count();
         fs::remove_dir_all(&directory).unwrap();
         // The command queries listed files by ID, which stays valid until the leader deletes the unlinked file.
-        wait_until("the files are deleted", || get_file_count() <= old_file_count - 600);
+        cluster.wait_until_quiescent();
         assert!(lines.count() < 599);
         crate::fixture::expect_success(child.wait_with_output().unwrap());
     }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use stripefs_local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName};
+use stripefs_node::configuration::Configuration;
 use tempfile::TempDir;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_stripefs");
@@ -18,6 +19,9 @@ const CPUS_PER_CLUSTER: usize = 4;
 /// After this, the nodes are killed, which ends the calls that block in a mount.
 const TEST_TIMEOUT: Duration = Duration::from_secs(300);
 pub const CONDITION_TIMEOUT: Duration = Duration::from_secs(90);
+const DEFAULT_PLACEMENT_SEED: u32 = 1;
+/// Selects another seed, to find the tests that assume a placement.
+const SEED_VARIABLE: &str = "STRIPEFS_PLACEMENT_SEED";
 const PRINTED_LOG_LINE_COUNT: usize = 25;
 
 static RUNNING_CLUSTER_COUNT: Mutex<usize> = Mutex::new(0);
@@ -87,7 +91,27 @@ impl TestCluster {
                 watched.kill_nodes(&list_all_nodes(&watched)).unwrap();
             }
         });
-        Self { cluster, directory, _watchdog: watchdog, _permit: permit }
+        let fixture = Self { cluster, directory, _watchdog: watchdog, _permit: permit };
+        let seed = std::env::var(SEED_VARIABLE).map_or(DEFAULT_PLACEMENT_SEED, |text| text.parse().unwrap());
+        fixture.set_placement_seed(Some(seed));
+        fixture
+    }
+
+    /// Takes effect at each metadata replica's next start. `None` selects random placement.
+    pub fn set_placement_seed(&self, seed: Option<u32>) {
+        for node in self.list_nodes(NodeKind::Metadata).unwrap() {
+            let directory = self.get_node_directory(node);
+            let mut configuration = Configuration::read(&directory).unwrap();
+            configuration.metadata.placement_seed = seed;
+            configuration.save(&directory).unwrap();
+        }
+    }
+
+    /// Waits until all nodes are up, no background work is left, and the servers have reported their usage since.
+    /// No file may be open for writing, or be unlinked and open.
+    #[track_caller]
+    pub fn wait_until_quiescent(&self) {
+        self.run_command(&format!("wait --quiescent --timeout {}", CONDITION_TIMEOUT.as_secs()));
     }
 
     /// Returns the path of `name` under a mount.

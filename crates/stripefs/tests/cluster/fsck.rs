@@ -60,11 +60,7 @@ fn planted_faults_are_reported_and_repaired() {
     let (cluster, node) = (TestCluster::start(2, 1), NodeName::for_storage(0));
     let contents = ["first", "second"].map(|name| cluster.create_striped_file(name, "-c 2 -S 64K", MIB));
     // Until then the controller contacts the objects, and would find the fault by itself.
-    let generation = cluster.get_generation("second");
-    wait_until("the files are sealed", || {
-        ["first", "second"].iter().all(|name| cluster.get_generation(name) > generation)
-    });
-    cluster.run_command("wait");
+    cluster.wait_until_quiescent();
     let (status, findings, totals) = run_fsck(&cluster, "");
     assert_eq!((status, findings.len()), (0, 0));
     assert_eq!(

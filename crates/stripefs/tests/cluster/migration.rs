@@ -366,7 +366,8 @@ fn drained_servers_can_be_killed_and_their_space_is_freed() {
     cluster.run_command("server add --count 2");
     assert_contains(&cluster.run_command("server drain --wait 0 storage-1"), "drained storage-0, storage-1");
     assert_eq!(cluster.list_file_servers("file"), BTreeSet::from([2, 3]));
-    wait_until("the old replicas are deleted", || cluster.sum_target_field("stored_bytes")[..2] == [0, 0]);
+    cluster.wait_until_quiescent();
+    assert_eq!(cluster.sum_target_field("stored_bytes")[..2], [0, 0]);
     cluster.kill_nodes(&[0, 1].map(NodeName::for_storage)).unwrap();
     assert_content(&cluster.open_file(1, "file"), &expected);
     assert_eq!(cluster.list_health_codes(), [""; 0]);

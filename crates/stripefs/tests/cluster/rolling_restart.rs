@@ -84,3 +84,18 @@ fn server_that_is_stopped_counts_as_down_before_its_silence_is_noticed() {
     cluster.run_command("cluster start storage-1");
     cluster.run_command("wait");
 }
+
+#[test]
+fn quiescence_needs_the_seal_and_the_deletion_of_files() {
+    let cluster = TestCluster::start(2, 1);
+    let find_pending_work = || cluster.run_failing_command("wait --quiescent --timeout 0");
+    let writer = cluster.open_file(0, "file");
+    writer.write_all_at(b"data", 0).unwrap();
+    cluster.run_command("wait");
+    assert_contains(&find_pending_work(), "is not sealed");
+    std::fs::remove_file(cluster.get_path(0, "file")).unwrap();
+    assert_contains(&find_pending_work(), "is not deleted");
+    drop(writer);
+    cluster.wait_until_quiescent();
+    assert_eq!(cluster.sum_target_field("stored_replica_count"), [0, 0]);
+}

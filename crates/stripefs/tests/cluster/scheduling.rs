@@ -304,8 +304,7 @@ fn cancelling_a_drain_aborts_its_running_migrations() {
     wait_until("the drain copies", || cluster.query_json("migration list")[0]["phase"] == "copying");
     cluster.run_command("server drain --cancel 0");
     assert_contains(&cluster.run_failing_command("migration wait 1"), "the drain was cancelled");
-    wait_until("the destination is freed", || {
-        list_target_field(&cluster, "stored_replica_count") == [1, 1, 0]
-    });
+    cluster.wait_until_quiescent();
+    assert_eq!(list_target_field(&cluster, "stored_replica_count"), [1, 1, 0]);
     assert_content(&cluster.open_file(0, "file"), &content);
 }

@@ -131,7 +131,7 @@ async fn a_cached_empty_or_sealed_layout_hides_no_write() {
         assert!(reader.get_generation() > generation);
         let before = writer.get_attributes().await.unwrap();
         writer.close().await.unwrap();
-        sleep_seconds(15).await;
+        cluster.wait_until_quiescent().await;
         assert_eq!(reader.get_size().await, Ok(offset + 10));
         assert!(reader.get_generation() > writer.get_generation(), "the file is not sealed");
         assert_eq!(reader.get_attributes().await, Ok(before));

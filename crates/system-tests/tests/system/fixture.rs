@@ -15,20 +15,23 @@ use stripefs_layout::KIB;
 use stripefs_metadata::{MetadataOptions, MetadataService, MetadataStateMachine};
 use stripefs_protocol::Frame;
 use stripefs_protocol::archive::TierLocation;
-use stripefs_protocol::metadata::{DeadlineRequest, MetadataRequest};
+use stripefs_protocol::metadata::{DeadlineRequest, FindPendingWork, MetadataRequest};
 use stripefs_protocol::storage::StorageRequest;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::{Lane, MetadataClient, Peer, Responder, Role, RpcError, Service, Transport};
 use stripefs_runtime::{Runtime, VirtualEnvironment};
 use stripefs_storage::{StorageOptions, StorageServer};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 pub const UNIT: u64 = 64 * KIB;
 pub const ROOT: &User = &User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
 const SERVER_COUNT: u8 = 4;
 pub const METADATA_HOST: u8 = 100;
 const LATENCY: Duration = Duration::from_millis(1);
+const CONDITION_TIMEOUT: Duration = Duration::from_secs(120);
+/// Selects a placement seed, to find the tests that assume a placement.
+const SEED_VARIABLE: &str = "STRIPEFS_PLACEMENT_SEED";
 
 pub fn get_address(host: u8) -> SocketAddr {
     ([127, 0, 0, host], 1).into()
@@ -36,6 +39,16 @@ pub fn get_address(host: u8) -> SocketAddr {
 
 pub async fn sleep_seconds(seconds: u64) {
     sleep(Duration::from_secs(seconds)).await;
+}
+
+pub async fn wait_until(description: &str, is_satisfied: impl AsyncFn() -> bool) {
+    let wait = async {
+        while !is_satisfied().await {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let result = timeout(CONDITION_TIMEOUT, wait).await;
+    assert!(result.is_ok(), "timeout after {CONDITION_TIMEOUT:?} waiting until {description}");
 }
 
 pub enum Request {
@@ -225,6 +238,9 @@ impl Cluster {
         let store = cluster.consensus.open_store(0, runtime.clone());
         let link = cluster.create_link(Role::Server, METADATA_HOST);
         options.controller.default_tier = Some(TierLocation::Directory { path: "/tier".into() });
+        if let Ok(seed) = std::env::var(SEED_VARIABLE) {
+            options.controller.placement_seed.get_or_insert(seed.parse().unwrap());
+        }
         options.controller.archive_chunk_size = UNIT as u32;
         let metadata = MetadataService::start(runtime.clone(), link, store, options);
         cluster.services.lock().insert(get_address(METADATA_HOST), metadata);
@@ -318,6 +334,23 @@ impl Cluster {
     pub async fn open_file(&self) -> (Arc<File>, Arc<Link>) {
         let (client, link) = self.start_client(WaitPolicy::Timeout);
         (open_striped(&client, 3).await, link)
+    }
+
+    /// Waits until no background work is left, and the servers have reported their usage since. No file may be open
+    /// for writing, or be unlinked and open.
+    pub async fn wait_until_quiescent(&self) {
+        let administration = self.start_client(WaitPolicy::Timeout).0.get_administration();
+        let (start_time, mut busy_time) = (Instant::now(), Instant::now());
+        while busy_time.elapsed() < 2 * SILENCE_TIMEOUT {
+            if let Some(work) = administration.call(FindPendingWork).await.unwrap() {
+                assert!(
+                    start_time.elapsed() < CONDITION_TIMEOUT,
+                    "timeout after {CONDITION_TIMEOUT:?}: {work}"
+                );
+                busy_time = Instant::now();
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
     }
 
     pub fn replace_services(&self, replace: impl Fn(Arc<dyn Service>) -> Option<Arc<dyn Service>>) {

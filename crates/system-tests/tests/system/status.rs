@@ -31,7 +31,7 @@ async fn the_counts_and_the_list_span_all_pages() {
         file.close().await.unwrap();
     }
     assert!(expected.len() > FilePage::MAX_FILE_COUNT && expected.len() < FILE_COUNT);
-    sleep_seconds(30).await;
+    cluster.wait_until_quiescent().await;
     stopped.iter().for_each(|server| cluster.stop_server(server.address));
     sleep_seconds(10).await;
 
@@ -58,7 +58,7 @@ async fn a_file_is_unavailable_while_its_only_reachable_copy_is_damaged() {
     let (administration, file) = (client.get_administration(), open_striped(&client, 1).await);
     file.write_at(0, create_data(1, UNIT)).await.unwrap();
     file.close().await.unwrap();
-    sleep_seconds(30).await;
+    cluster.wait_until_quiescent().await;
     let Ok(StripingReport::File { objects, .. }) = client.get_striping(file.get_id()).await else {
         panic!("the file has no layout");
     };

@@ -4,6 +4,7 @@ mod buffer;
 mod checkpoint;
 #[cfg(any(test, feature = "testing"))]
 mod import;
+mod inspection;
 mod machine;
 mod restore;
 #[cfg(test)]
@@ -21,6 +22,7 @@ pub(super) use self::checkpoint::{Checkpoint, Progress};
 use self::checkpoint::{PROGRESS_KEY, is_valid_key};
 #[cfg(any(test, feature = "testing"))]
 pub use self::import::StateImport;
+pub use self::inspection::StoredReplica;
 pub(super) use self::machine::{SnapshotData, StateHandle};
 pub use self::restore::StateBuilder;
 pub(super) use self::transfer::{FileChunk, SnapshotReceiver};

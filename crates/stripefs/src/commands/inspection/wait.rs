@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Args;
 use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_client::Administration;
 use stripefs_node::monitoring::health::{FAILURE_DOMAIN_SHARED, TOO_FEW_FAILURE_DOMAINS, list_health_checks};
 use stripefs_node::monitoring::servers::is_server_needed;
-use stripefs_protocol::metadata::{ClusterStatus, ServerState, ServerStatus};
+use stripefs_protocol::metadata::{ClusterStatus, FindPendingWork, ServerState, ServerStatus};
 use stripefs_terminal::output::{escape_text, print_diagnostic, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,6 +27,9 @@ pub struct WaitArguments {
     /// Fail after this time [default: none]
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
+    /// Also wait until all files are sealed, and all migrations, deletions and archive updates have ended
+    #[arg(long)]
+    quiescent: bool,
 }
 
 fn describe_missing_node(status: &ClusterStatus) -> Option<String> {
@@ -70,6 +74,15 @@ fn has_only_damage_left(status: &ClusterStatus) -> bool {
 }
 
 impl WaitArguments {
+    /// Returns the status, and the pending work that `--quiescent` waits for.
+    async fn query_cluster(
+        &self,
+        administration: &Administration,
+    ) -> stripefs_client::Result<(ClusterStatus, Option<String>)> {
+        let status = administration.get_status().await?;
+        Ok((status, if self.quiescent { administration.call(FindPendingWork).await? } else { None }))
+    }
+
     pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
         let start_time = Instant::now();
@@ -77,8 +90,10 @@ impl WaitArguments {
         let mut damage_time = None;
         loop {
             let query_time = Instant::now();
-            let result = administration.get_status().await;
-            if let Some(status) = result.as_ref().ok().filter(|status| has_only_damage_left(status)) {
+            let result = self.query_cluster(&administration).await;
+            if let Ok((status, _)) = &result
+                && has_only_damage_left(status)
+            {
                 ensure!(
                     damage_time.get_or_insert(query_time).elapsed() < DAMAGE_CONFIRMATION_TIME,
                     "all other data has its copies, but {} damaged files cannot be repaired; `status --list-files` lists them",
@@ -87,12 +102,14 @@ impl WaitArguments {
             } else {
                 damage_time = None;
             }
-            let (missing_node, degraded_count) = match result {
-                Ok(status) => (describe_missing_node(&status), status.data.degraded_object_count),
+            let (unsettled_state, degraded_count) = match result {
+                Ok((status, pending_work)) => {
+                    (describe_missing_node(&status).or(pending_work), status.data.degraded_object_count)
+                }
                 Err(error) if error.is_retryable() => (Some(error.to_string()), 0),
                 Err(error) => return Err(error.into()),
             };
-            let blocker = match missing_node {
+            let blocker = match unsettled_state {
                 Some(description) => {
                     settled_time = settled_time.max(Instant::now() + SETTLING_TIME);
                     Some(description)

@@ -104,9 +104,7 @@ fn lost_servers_that_no_longer_share_a_failure_domain_count_as_two() {
     set_failure_domain("storage-0");
     cluster.run_command("cluster start storage-0");
     cluster.run_command("migrate -o 0,1 mnt/0/file");
-    wait_until("the sources are deleted", || {
-        cluster.query_json("status")["data"]["retired_replica_count"] == 0
-    });
+    cluster.wait_until_quiescent();
     // The repetition reads the labels that the restored cluster has written.
     for _ in 0..2 {
         wait_for_labels(cluster, 2, 3);

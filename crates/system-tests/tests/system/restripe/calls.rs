@@ -6,7 +6,7 @@ use stripefs_client::*;
 use stripefs_protocol::metadata::{ArchiveAction, StartArchiveAction};
 use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
 
-use super::{Setup, wait_until};
+use super::Setup;
 use crate::fixture::*;
 
 /// Applies `faults` in order to the mutations that `is_selected` accepts.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use stripefs_client::*;
 use stripefs_protocol::storage::StorageRequest;
 
-use super::{Setup, wait_until};
+use super::Setup;
 use crate::fixture::*;
 
 async fn wait_until_freed(setup: &Setup) {

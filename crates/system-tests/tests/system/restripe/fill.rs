@@ -14,7 +14,7 @@ use stripefs_protocol::metadata::{CancelMigration, MigrationPhase, ServerState, 
 use stripefs_protocol::storage::StorageRequest;
 use tokio::time::Instant;
 
-use super::{STOPPED, Setup, wait_until};
+use super::{STOPPED, Setup};
 use crate::fixture::*;
 
 /// Returns the offsets at which data and holes start, alternately.

@@ -6,7 +6,6 @@ mod fill;
 mod handover;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use stripefs_archive::{MemoryTier, TierOpener};
 use stripefs_client::*;
@@ -15,7 +14,6 @@ use stripefs_metadata::MetadataOptions;
 use stripefs_protocol::archive::TierLocation;
 use stripefs_protocol::metadata::{GetMigrations, MigrationPhase, ObjectReport};
 use stripefs_runtime::Runtime;
-use tokio::time::{sleep, timeout};
 
 use crate::fixture::*;
 
@@ -27,15 +25,6 @@ struct Setup {
     cluster: Cluster,
     client: Client,
     file: Arc<File>,
-}
-
-async fn wait_until(description: &str, is_satisfied: impl AsyncFn() -> bool) {
-    let wait = async {
-        while !is_satisfied().await {
-            sleep(Duration::from_millis(20)).await;
-        }
-    };
-    timeout(Duration::from_secs(120), wait).await.unwrap_or_else(|_| panic!("expected that {description}"));
 }
 
 impl Setup {

@@ -40,14 +40,6 @@ struct CodedFile {
     values: Mutex<Vec<u8>>,
 }
 
-async fn wait_until(description: &str, condition: impl AsyncFn() -> bool) {
-    let start_time = Instant::now();
-    while !condition().await {
-        assert!(start_time.elapsed() < TIMEOUT, "timed out waiting until {description}");
-        sleep(Duration::from_millis(20)).await;
-    }
-}
-
 fn create_placement(servers: impl IntoIterator<Item = usize>) -> Placement {
     Placement {
         servers: servers.into_iter().map(|index| ServerId(index as u32)).collect(),
