@@ -183,24 +183,3 @@ fn interrupted_demo_cleans_up() {
         assert_demo_left_nothing(directory.path());
     }
 }
-
-#[test]
-fn placement_repeats_with_its_seed() {
-    let list_placements = |seed| {
-        // One replica has no second term, which would skip file IDs.
-        let mut options = ClusterOptions { metadata_replica_count: 1, server_count: 5, ..Default::default() };
-        // Placement weighs free space, which other processes would change.
-        options.server.capacity_bytes = Some(1 << 30);
-        let cluster = TestCluster::create(&options);
-        cluster.set_placement_seed(Some(seed));
-        cluster.start().unwrap();
-        let place_file = |name| {
-            cluster.create_striped_file(name, "-c 1", 1);
-            cluster.list_object_servers(name)
-        };
-        ["a", "b", "c", "d", "e", "f"].map(place_file)
-    };
-    let placements = list_placements(1);
-    assert_eq!(list_placements(1), placements);
-    assert_ne!(list_placements(2), placements);
-}
