@@ -9,6 +9,7 @@ mod coded_read;
 mod coded_write;
 mod deadline;
 mod departure;
+mod exactly_once;
 mod generation_hold;
 mod group_commit;
 mod lease_holder;

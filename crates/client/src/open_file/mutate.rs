@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use stripefs_flow::{Credit, Flow, MAX_SMALL_BYTES, SendCredit};
-use stripefs_layout::{Generation, ObjectId, Version};
+use stripefs_layout::{ObjectId, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::WriteId;
 use stripefs_protocol::metadata::{FindFreedWrite, FreedWrite};
 use stripefs_protocol::page_lease::{Footprint, PageOrdering};
 use stripefs_protocol::storage::{Mutate, Operation, StorageError};
-use stripefs_rpc::{CallError, RpcError};
+use stripefs_rpc::CallError;
 
-use super::attempt::AttemptError;
 use super::coded_write::CodedWrite;
 use super::deadline::DeadlineExtension;
+use super::exactly_once::{CapabilityChoice, Decision, ExactlyOnce};
 use super::publish::ReachedSize;
 use super::{LockEpoch, OpenFile};
 use crate::handover::MutationStep;
@@ -57,30 +57,6 @@ fn get_inline_size(operation: &Operation) -> u64 {
         | Operation::CopyOverflow { data, .. } => data.data.len() as u64,
         _ => 0,
     }
-}
-
-/// Returns whether the attempt that failed with `error` may have or still get a version.
-fn is_ambiguous(error: &AttemptError, was_extended: bool) -> bool {
-    // These refusals hold for a duplicate only until the original deadline.
-    if let CallError::Service(
-        StorageError::DeadlineExpired(_)
-        | StorageError::NoSpace
-        | StorageError::WritablePagesHeld(_)
-        | StorageError::LateWriteBack,
-    ) = error
-    {
-        return was_extended;
-    }
-    matches!(
-        error,
-        CallError::Rpc(RpcError::ConnectionLost { .. } | RpcError::Malformed(_))
-            | CallError::Service(
-                StorageError::NotPrimary { .. }
-                    | StorageError::NotReady
-                    | StorageError::TargetOffline(_)
-                    | StorageError::MemberUnreachable(_)
-            )
-    )
 }
 
 impl OpenFile {
@@ -152,12 +128,9 @@ impl OpenFile {
         let policy =
             if mutation.operation.can_overflow() { WaitPolicy::Forever } else { context.options.wait_policy };
         let mut retry = Retry::new(policy, context.runtime.get_boot_time());
-        // The capability of the last attempt that may have a version.
-        let mut unresolved_capability = step.get_record().map(|record| record.capability);
-        // No attempt that may have a version had an earlier generation. A predecessor has recorded only its last.
-        let mut first_generation = unresolved_capability.map(|_| Generation::default());
-        let mut prior_sequence = step.get_record().and_then(|record| record.prior_sequence);
-        if unresolved_capability.is_some() {
+        let recovered = step.get_record().map(|record| (record.capability, record.prior_sequence));
+        let mut exactly_once = ExactlyOnce::new(mutation.capability, recovered);
+        if recovered.is_some() {
             // A recovered file has no routes yet.
             self.get_writable_view(0..0).await?;
         }
@@ -190,11 +163,10 @@ impl OpenFile {
                 // The layout may have changed during the wait.
                 continue;
             }
-            // Only the replaced object can tell a duplicate. It does so before it refuses the old generation.
-            let pinned_capability = match (view.is_replaced(object), unresolved_capability) {
-                (false, _) => mutation.capability,
-                (true, None) => return Ok(Outcome::Refused),
-                (true, capability) => capability,
+            let pinned_capability = match exactly_once.choose_capability(view.is_replaced(object)) {
+                CapabilityChoice::Current => None,
+                CapabilityChoice::Pinned(capability) => Some(capability),
+                CapabilityChoice::Refused => return Ok(Outcome::Refused),
             };
             let capability = pinned_capability.unwrap_or(view.capability);
             let Ok(target) = view.get_object(object) else {
@@ -293,15 +265,16 @@ impl OpenFile {
             if loss_count.is_some_and(|count| count != self.get_page_loss_count()) {
                 return Err(Error::Storage { file: self.id, object, error: StorageError::LateWriteBack });
             }
-            prior_sequence =
-                prior_sequence.or_else(|| target.get_recent_sequence(context.runtime.get_boot_time()));
+            let attempt = exactly_once.begin_attempt(capability, pinned_capability.is_some(), || {
+                target.get_recent_sequence(context.runtime.get_boot_time())
+            });
             let wall_time = context.write_clock.convert_time(context.runtime.get_wall_time());
             let call = Mutate {
                 access: target.create_access(capability),
                 id,
                 deadline: sample.get_deadline(expiry),
                 page_ordering,
-                prior_sequence,
+                prior_sequence: attempt.prior_sequence,
                 modification_time: self.last_write_time.assign_time(capability.generation, wall_time),
                 operation,
             };
@@ -310,14 +283,12 @@ impl OpenFile {
                 step.record_attempt(
                     &view.layout,
                     (object, &mutation.operation),
-                    (id, capability, prior_sequence),
+                    (id, capability, attempt.prior_sequence),
                     expiry,
                 );
                 Ok(())
             };
             record_expiry(expiry)?;
-            let is_generation_known =
-                *first_generation.get_or_insert(capability.generation) == capability.generation;
             transfer_count += u64::from(size > 0);
             if std::mem::replace(&mut was_sent, true) {
                 context.shards.credits.record_resend(size);
@@ -337,31 +308,27 @@ impl OpenFile {
                     }
                     target.server.clock.record_sample(response.clock, context.runtime.get_boot_time());
                     let (range, size) = Footprint::new(&mutation.operation).get_effect(response.offset);
-                    let size = ReachedSize::new(is_generation_known.then_some(capability.generation), size);
+                    let size = ReachedSize::new(attempt.effective_generation, size);
                     self.publish_mutation(&view, object, (range, size), &response.subscriptions);
                     return Ok(Outcome::Applied { offset: response.offset });
                 }
                 Err(error) => error,
             };
-            let is_ambiguous = is_ambiguous(&error, extension.was_sent);
-            attempts.end_attempt(is_ambiguous);
-            if is_ambiguous {
-                unresolved_capability = Some(capability);
-            } else if let CallError::Service(StorageError::StaleGeneration { .. }) = error {
-                (unresolved_capability, first_generation) = (None, None);
-            }
-            match error {
-                CallError::Service(StorageError::UnitFull { .. }) => return Ok(Outcome::Refused),
-                CallError::Service(StorageError::RangeConflict(version)) => {
-                    return Ok(Outcome::Conflict(version));
-                }
-                CallError::Service(StorageError::StaleGeneration { .. }) if pinned_capability.is_some() => {
+            let decision = exactly_once.record_failure(attempt, &error, extension.was_sent);
+            attempts.end_attempt(decision == Decision::Ambiguous);
+            match (decision, error) {
+                (Decision::UnitFull, _) => return Ok(Outcome::Refused),
+                (Decision::Conflict(version), _) => return Ok(Outcome::Conflict(version)),
+                (Decision::GenerationEnded, error) => {
                     if view.get_generation() == capability.generation {
                         Box::pin(self.prepare_retry(&mut retry, &view, object, error)).await?;
                     }
                     return Ok(Outcome::Refused);
                 }
-                CallError::Service(StorageError::WritablePagesHeld(holders))
+                (Decision::Resequenced { committed }, _) => {
+                    *target.committed_sequence.lock() = Some((committed, context.runtime.get_boot_time()));
+                }
+                (_, CallError::Service(StorageError::WritablePagesHeld(holders)))
                     if !page_ordering.has_recalled_pages =>
                 {
                     page_ordering.has_unacknowledged_recall |= !Box::pin(
@@ -371,20 +338,13 @@ impl OpenFile {
                     page_ordering.has_recalled_pages = true;
                     retry.reset(context.runtime.get_boot_time());
                 }
-                // An attempt without a `prior_sequence` is never forgotten.
-                CallError::Service(StorageError::OutdatedPriorSequence { committed })
-                    if prior_sequence.is_none() || unresolved_capability.is_none() =>
-                {
-                    *target.committed_sequence.lock() = Some((committed, context.runtime.get_boot_time()));
-                    prior_sequence = Some(committed);
-                }
-                CallError::Service(StorageError::DeadlineExpired(clock)) => {
+                (_, CallError::Service(StorageError::DeadlineExpired(clock))) => {
                     let now = context.runtime.get_boot_time();
                     target.server.clock.record_sample(clock, now);
                     retry.reset(now);
                     context.runtime.sleep(retry.get_backoff()).await;
                 }
-                error => {
+                (_, error) => {
                     let lacks_space = matches!(error, CallError::Service(StorageError::NoSpace));
                     let result = Box::pin(self.prepare_retry(&mut retry, &view, object, error)).await;
                     result.inspect_err(|_| self.is_out_of_space.store(lacks_space, Relaxed))?;
