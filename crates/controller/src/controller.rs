@@ -177,6 +177,12 @@ impl Controller {
         *self.cluster_version.borrow()
     }
 
+    /// Opens the gate, once the applied state has the current version.
+    pub fn record_finalization(&self) {
+        self.cluster_version.send_replace(ClusterVersion::CURRENT);
+        self.announce_topology_change();
+    }
+
     /// Ends all tasks. Requests that are waiting fail with `NotLeader`.
     pub fn stop(&self) {
         _ = self.term_end.set(());
@@ -260,7 +266,9 @@ impl Controller {
         &self,
         command: &Command,
     ) -> impl Future<Output = Result<(), MetadataError>> + Send + use<> {
-        let reply = self.store.propose_command(command.encode_command());
+        let reply = command
+            .encode_for_version(self.get_cluster_version())
+            .map(|command| self.store.propose_command(command));
         // A new position makes every disk write its label, so an idle cluster must not cause one.
         let change_signal = (!matches!(
             command,
@@ -271,7 +279,7 @@ impl Controller {
         ))
         .then(|| self.verification.change_signal.clone());
         async move {
-            let reply = reply.await.map_err(convert_consensus_error)?;
+            let reply = reply?.await.map_err(convert_consensus_error)?;
             decode_value::<Result<(), MetadataError>>(&reply).map_err(convert_store_error)??;
             change_signal.inspect(|signal| signal.notify_one());
             Ok(())

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use stripefs_layout::{Generation, ObjectId, ReplicaId, Sequence};
+use stripefs_layout::{ClusterVersion, Generation, ObjectId, ReplicaId, Sequence};
 use stripefs_protocol::coding::FragmentKey;
 use stripefs_protocol::coding::ReferenceSlice;
 use stripefs_protocol::history::{CommittedPrefix, Extent, ObjectAttributes};
@@ -185,6 +185,16 @@ pub trait Store: Send + Sync + 'static {
 
     /// Returns the codewords that commits and imports have overwritten since the last call, up to a fixed count.
     fn take_overwritten_codewords(&self) -> Vec<(ReplicaId, OverwrittenCodeword)>;
+
+    /// Returns the oldest cluster version whose releases open this store. Nothing newer may be stored.
+    fn get_format_version(&self) -> ClusterVersion {
+        ClusterVersion::CURRENT
+    }
+
+    /// Makes the previous release refuse this store. Writes to the disk, unless the version is current.
+    fn raise_format_version(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
 
     /// Replaces the label durably, without raising the durable counter. Writes to the disk.
     fn write_label(&self, label: DiskLabel) -> Result<(), StoreError>;

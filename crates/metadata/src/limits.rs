@@ -100,7 +100,9 @@ fn check_namespace_request(request: &NamespaceRequest) -> Result {
 }
 
 pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
-    use MetadataRequest::{Administration, Deadline, Layout, Lease, Namespace, Relay, Server, Session};
+    use MetadataRequest::{
+        Administration, Deadline, Layout, Lease, Namespace, Relay, Server, Session, Version,
+    };
     match request {
         Namespace(request) => check_namespace_request(request),
         Session(SessionRequest::OpenSession(request)) => {
@@ -182,6 +184,7 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
             check_name(&request.name)
         }
         Lease(LeaseRequest::ChangeLeasedFiles(request)) => check_leased_change(request),
-        Session(_) | Server(_) | Layout(_) | Lease(_) | Administration(_) | Relay(_) | Deadline(_) => Ok(()),
+        Session(_) | Server(_) | Layout(_) | Lease(_) | Administration(_) | Relay(_) | Version(_)
+        | Deadline(_) => Ok(()),
     }
 }

@@ -10,6 +10,8 @@ pub struct MetadataOptions {
     pub squashes_root: bool,
     /// Used once, when the cluster elects its first leader.
     pub root_directory: RootDirectory,
+    /// A new cluster starts at the previous release's version, so that tests can run an upgrade with one build.
+    pub starts_unfinalized: bool,
     /// The name in this replica's own credential.
     pub credential_name: String,
     pub controller: ControllerOptions,

@@ -32,7 +32,7 @@ fn create_in_root(
     let id = RequestId { client: ClientId(0), number: 0, watermark: 0 };
     let user = User { uid: 1000, gid: 1000, supplementary_groups: Vec::new() };
     let request = Create { id, user, parent: FileId::ROOT, name, mode: 0o755.into(), new_file, open: None };
-    let file = namespace::create_file(transaction, &request, ClusterVersion::CURRENT.0, now)?.file;
+    let file = namespace::create_file(transaction, &request, now)?.file;
     Ok(get_inode(transaction, file)?)
 }
 

@@ -37,7 +37,8 @@ pub use codec::{DecodeError, Frame};
 pub use payload::{Payload, compute_checksum};
 pub use version_set::VersionSet;
 
-/// The version of all messages. Peers exchange the range of versions that they support when they connect.
+/// The version of the framing, which peers compare when they connect. New variants do not raise it: the
+/// [`stripefs_layout::ClusterVersion`] decides whether they may be sent.
 pub const WIRE_VERSION: u16 = 4;
 
 #[cfg(test)]
@@ -64,6 +65,7 @@ mod tests {
             AdministrationRequest::add_responses,
             LeaseRequest::add_responses,
             DeadlineRequest::add_responses,
+            VersionRequest::add_responses,
             StorageRequest::add_responses,
         ] {
             add_responses(&mut schema);

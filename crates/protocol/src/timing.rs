@@ -49,3 +49,6 @@ pub const HEARTBEAT_DELAY_THRESHOLD: Duration = Duration::from_millis(100);
 
 /// The primary of a read-only write set serves reads for this long after the start of a heartbeat that the leader has accepted.
 pub const READ_ONLY_LEASE: Duration = Duration::from_secs(8);
+
+/// How often a storage server reports its version until the upgrade is finalized.
+pub const SERVER_VERSION_REPORT_INTERVAL: Duration = Duration::from_secs(1);

@@ -33,6 +33,7 @@ mod stall;
 mod target;
 mod traffic;
 mod uncommitted;
+mod version;
 mod write_admission;
 
 pub use completions::batch_completions;

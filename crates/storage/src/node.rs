@@ -35,6 +35,7 @@ pub(crate) struct Node {
     pub registration: Epoch,
     pub read_only_lease: ReadOnlyLease,
     pub seen_metadata: SeenMetadata,
+    pub version_link: crate::version::VersionLink,
     pub start_time: BootTime,
     pub coordinators: Arc<Coordinators>,
     pub problems: ProblemQueue,

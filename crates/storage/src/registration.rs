@@ -19,6 +19,7 @@ use stripefs_runtime::Runtime;
 use crate::StorageOptions;
 use crate::inventory::send_inventory;
 use crate::target::Target;
+use crate::version::VersionLink;
 
 /// A process that ends between labelling and registering leaves an entry that the leader does not know.
 const MAX_INCARNATION_COUNT: usize = 32;
@@ -97,7 +98,7 @@ pub(crate) async fn register_server(
     metadata: &MetadataClient,
     options: &StorageOptions,
     stores: &[Arc<dyn Store>],
-) -> Result<(Registration, SeenMetadata), CallError<MetadataError>> {
+) -> Result<(Registration, SeenMetadata, VersionLink), CallError<MetadataError>> {
     let collect_evidence = |store: &Arc<dyn Store>| {
         let store = store.clone();
         runtime.run_blocking(move || {
@@ -134,8 +135,13 @@ pub(crate) async fn register_server(
         label.incarnations.drain(..label.incarnations.len().saturating_sub(MAX_INCARNATION_COUNT));
     };
     let mut has_warned = false;
+    let version_link = VersionLink::new(incarnation);
     let registration = loop {
+        let reported_to = version_link.send_report(metadata, None).await;
         match metadata.call(request.clone(), None).await {
+            // A leader without the report takes this server for one of the previous release.
+            Err(CallError::Service(MetadataError::InvalidRequest(_)))
+                if version_link.send_report(metadata, None).await != reported_to => {}
             Err(CallError::Service(MetadataError::StaleRegistration { current })) => {
                 // Labelled first, and reported again because that can fail, so that the leader never expects an
                 // incarnation that the disk lacks.
@@ -172,7 +178,7 @@ pub(crate) async fn register_server(
         disk_count: stores.len() as u32,
         ancestry: registration.ancestry.clone(),
     };
-    Ok((registration, seen_metadata))
+    Ok((registration, seen_metadata, version_link))
 }
 
 /// Copies the server's evidence to the label of `target`, if that has other values.

@@ -44,6 +44,7 @@ use crate::references::{run_frees, verify_references};
 use crate::registration::{find_outdated_replicas, maintain_label, register_server, store_evidence};
 use crate::scrub::run_scrub;
 use crate::target::Target;
+use crate::version::raise_format_after_finalization;
 use crate::{StorageOptions, archive, shards};
 
 const MAX_UPLOAD_READ_BYTES: u64 = 128 << 20;
@@ -71,7 +72,8 @@ impl StorageServer {
         stores: Vec<Arc<dyn Store>>,
     ) -> Result<Arc<Self>, StartError> {
         let start_time = runtime.get_boot_time();
-        let (registration, seen_metadata) = register_server(&runtime, &metadata, &options, &stores).await?;
+        let (registration, seen_metadata, version_link) =
+            register_server(&runtime, &metadata, &options, &stores).await?;
         tracing::info!(server = %registration.server, epoch = %registration.epoch, "registered");
         let problems = ProblemQueue::default();
         let coordinator = CoordinatorId { address: options.address, registration: registration.epoch };
@@ -91,6 +93,7 @@ impl StorageServer {
             options,
             registration: registration.epoch,
             seen_metadata,
+            version_link,
             senders: Default::default(),
             read_only_lease: Default::default(),
             problems,
@@ -110,12 +113,15 @@ impl StorageServer {
         for target in &server.targets {
             runtime.spawn(run_scrub(target.clone(), metadata.clone()));
             runtime.spawn(run_frees(target.clone()));
+            runtime.spawn(raise_format_after_finalization(target.clone()));
             runtime.spawn(maintain_label(target.clone()));
             let target = target.clone();
             runtime.spawn(async move { target.run_timers().await });
         }
         let (node, reporter) = (server.node.clone(), metadata.clone());
         runtime.spawn(async move { node.problems.send_reports(&reporter).await });
+        let node = server.node.clone();
+        runtime.spawn(async move { node.report_until_finalized().await });
         let connector = metadata.clone();
         runtime.spawn(async move { connector.maintain_connections().await });
         let this = server.clone();

@@ -9,7 +9,9 @@ use stripefs_layout::Epoch;
 use stripefs_local::{LocalCluster, NodeName};
 use stripefs_node::configuration::Configuration;
 use stripefs_protocol::Frame;
-use stripefs_protocol::metadata::{DiskHealth, Heartbeat, JoinCluster, MetadataEvidence, TargetHeartbeat};
+use stripefs_protocol::metadata::{
+    DiskHealth, Heartbeat, JoinCluster, MetadataEvidence, ReportServerVersion, TargetHeartbeat,
+};
 use stripefs_protocol::object::ObjectIdentity;
 use stripefs_protocol::storage::*;
 use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
@@ -111,6 +113,8 @@ pub async fn start_stub_servers(cluster: &LocalCluster, population: &Population)
     );
     let start_server = async |index| {
         let server = population.build_registration(index);
+        let version = stripefs_layout::ClusterVersion::CURRENT;
+        client.call(ReportServerVersion { incarnation: server.incarnation, version }, None).await?;
         let request = JoinCluster {
             server,
             disks: vec![Default::default()],

@@ -3,6 +3,7 @@
 
 mod layout_locks;
 mod page_leases;
+mod version;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -72,6 +73,7 @@ pub(crate) struct Sessions {
     current: Mutex<Option<Arc<Session>>>,
     /// A predecessor's session, until its renewals are resumed.
     pub(crate) recovered: Mutex<Option<Arc<Session>>>,
+    version_link: version::VersionLink,
     openings: Rounds<Arc<Session>, Error>,
     pub(crate) layout_locks: Mutex<LayoutLockTable>,
     /// A writer waits for the next renewal, which acknowledges the recall of a page lease.
@@ -187,6 +189,7 @@ impl Context {
                 () = self.renew_until_end(&session) => {}
                 () = self.renew_leases(&session) => {}
                 () = self.report_activity(&session) => {}
+                never = self.report_version(&session) => never,
                 never = self.metadata.maintain_connections() => never,
             }
             // The open files need their layout locks again, or an unlink would free them.
@@ -251,6 +254,7 @@ impl Context {
                     self.record_session(session);
                     // The acknowledgement tells a new leader that it need not wait for this client's leases.
                     renewal.id.inspect(|id| self.cache.record_leader_term(id.leader_term));
+                    renewal.id.inspect(|id| self.sessions.version_link.record_leader_term(id.leader_term));
                     acknowledged = renewal.id;
                     session.has_asserted_locks.fetch_or(renewal.id.is_some(), Ordering::SeqCst);
                     if let Some(leader_time) = renewal.wall_time {

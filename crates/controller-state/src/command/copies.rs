@@ -51,11 +51,7 @@ fn check_copy_count(view: &dyn View, copy_count: u8, pool: &Option<String>) -> R
     Ok(())
 }
 
-pub fn set_copy_count(
-    transaction: &mut dyn Transaction,
-    request: &SetCopyCount,
-    schema_version: u8,
-) -> Result<(), UpdateError> {
+pub fn set_copy_count(transaction: &mut dyn Transaction, request: &SetCopyCount) -> Result<(), UpdateError> {
     let &SetCopyCount { file, old_copy_count, copy_count, .. } = request;
     let mut update = FileUpdate::load(transaction, file)?;
     let mut striping = update.record.get_striping().into_owned();
@@ -78,7 +74,9 @@ pub fn set_copy_count(
     if copy_count > current_count {
         let pool = update.record.get_placement().pool;
         // The files of a retired pool use all servers. The commands of earlier versions refused them.
-        let is_retired = schema_version >= 4 && count_domains(update.transaction, &pool, &[])? == 0;
+        let is_retired = crate::get_cluster_version(update.transaction)?
+            >= stripefs_layout::ClusterVersion(4)
+            && count_domains(update.transaction, &pool, &[])? == 0;
         check_copy_count(update.transaction, copy_count, &pool.filter(|_| !is_retired))?;
     }
     update.record.set_striping(striping);

@@ -18,18 +18,25 @@ pub mod shard;
 pub mod tier;
 pub mod timeline;
 
+use std::sync::LazyLock;
+
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, decode_value, encode_value};
-use stripefs_layout::{ArchiveCopyId, Epoch, FileId, MigrationId, ReplicaId, ServerId, TargetId, Timestamp};
-use stripefs_protocol::metadata::{SetRevocation, SetServerState, SetSlowdownBudget};
+use stripefs_layout::{
+    ArchiveCopyId, ClusterVersion, Epoch, FileId, MigrationId, ReplicaId, ServerId, TargetId, Timestamp,
+};
+use stripefs_protocol::metadata::{MetadataError, SetRevocation, SetServerState, SetSlowdownBudget};
 
 use crate::record::TargetCheck;
+use crate::version::ReleasedVariants;
 use crate::{UpdateError, migration};
 
 /// Commands whose first byte is at least this belong to [`apply_command`]. The byte is the format version.
 pub const FIRST_COMMAND_TAG: u8 = 128;
-/// Version 3. It only adds commands, tables and variants, so earlier versions decode unchanged.
-const COMMAND_TAG: u8 = FIRST_COMMAND_TAG + 2;
+/// Of the cluster versions 3 and 4.
+const PREVIOUS_COMMAND_TAG: u8 = FIRST_COMMAND_TAG + 2;
+/// A replica of the previous release stops at this tag, instead of applying the command by its own rules.
+const COMMAND_TAG: u8 = PREVIOUS_COMMAND_TAG + 1;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -92,8 +99,21 @@ pub enum Command {
 }
 
 impl Command {
+    /// Encodes the command for a finalized cluster.
     pub fn encode_command(&self) -> Vec<u8> {
         encode_value(&(COMMAND_TAG, self))
+    }
+
+    /// Fails if the nodes of a cluster with `version` could not decode the command.
+    pub fn encode_for_version(&self, version: ClusterVersion) -> Result<Vec<u8>, MetadataError> {
+        static RELEASED_VARIANTS: LazyLock<ReleasedVariants> =
+            LazyLock::new(|| ReleasedVariants::parse_schema(include_str!("../../state.v4.schema")));
+        RELEASED_VARIANTS.check_command(self, version)?;
+        Ok(if version.is_current() {
+            self.encode_command()
+        } else {
+            encode_value(&(PREVIOUS_COMMAND_TAG, self))
+        })
     }
 }
 

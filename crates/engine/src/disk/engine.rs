@@ -29,7 +29,7 @@ use super::monitored_files::{CallMonitor, Monitored};
 use super::read_ahead::ReadAhead;
 use super::space::account::SpaceAccount;
 use super::space::reclamation::{ReadEpoch, Reclamation};
-use super::superblock::load_disk_id;
+use super::superblock::Superblock;
 use super::{DiskOptions, OpenError};
 use crate::StoreError;
 use crate::overwrites::OverwriteLog;
@@ -74,6 +74,7 @@ impl Limits {
 /// The lock order is `reclamation`, `checkpoint_lock`, `ledger`, a replica's slot or `pipeline`, then any other.
 pub(super) struct Engine {
     pub disk: u128,
+    pub superblock: Superblock,
     pub nonce: u64,
     pub limits: Limits,
     pub pipeline: Pipeline,
@@ -114,11 +115,18 @@ pub(super) struct Engine {
 }
 
 impl Engine {
+    pub fn raise_format_version(&self) -> Result<(), StoreError> {
+        if self.superblock.get_version().is_current() {
+            return Ok(());
+        }
+        self.run_critical_io(|| self.superblock.raise_version(&*self.directory))
+    }
+
     pub fn recover_state(directory: Arc<dyn Directory>, options: &DiskOptions) -> Result<Self, OpenError> {
         let monitor = Arc::<CallMonitor>::default();
         let directory: Arc<dyn Directory> =
             Arc::new(Monitored { inner: directory, monitor: monitor.clone(), probed_directory: None });
-        let disk = load_disk_id(&*directory)?;
+        let superblock = Superblock::load_or_format(&*directory)?;
         let index = Index::open_in_directory(&*directory)?;
         let checkpoint = index.get_snapshot().checkpoint;
         let capacity_bytes =
@@ -133,7 +141,8 @@ impl Engine {
             segment_bytes >= HUGE_PAGE_BYTES as u64 && options.write_cache_bytes.is_none();
         let nonce = rand::random();
         let mut engine = Self {
-            disk,
+            disk: superblock.disk,
+            superblock,
             nonce,
             limits: Limits {
                 segment_bytes,

@@ -73,7 +73,7 @@ pub enum OpenError {
     #[error("the directory is neither empty nor a stripefs target: it contains {name:?}")]
     ForeignDirectory { name: String },
     #[error(
-        "the target has format version {version}, but this program supports versions 1 to {FORMAT_VERSION}"
+        "the target has format version {version}, but this program supports versions 1 to {FORMAT_VERSION}; install the release that the other servers run"
     )]
     UnsupportedVersion { version: u32 },
     #[error("the target is corrupt: {0}")]
@@ -362,6 +362,14 @@ impl Store for DiskStore {
 
     fn write_label(&self, label: DiskLabel) -> Result<(), StoreError> {
         self.engine.run_critical_io(|| self.engine.label.write_label(label))
+    }
+
+    fn get_format_version(&self) -> stripefs_layout::ClusterVersion {
+        self.engine.superblock.get_version()
+    }
+
+    fn raise_format_version(&self) -> Result<(), StoreError> {
+        self.engine.raise_format_version()
     }
 
     fn take_seek_count(&self) -> u64 {

@@ -93,7 +93,6 @@ fn build_content(request: &Create, parent: &Inode) -> Result<Content> {
 pub(crate) fn create_file(
     transaction: &mut dyn Transaction,
     request: &Create,
-    schema_version: u8,
     now: Timestamp,
 ) -> Result<Attributes> {
     let Create { user, name, .. } = request;
@@ -113,7 +112,9 @@ pub(crate) fn create_file(
     }
     if let NewFile::Regular { striping } = &request.new_file {
         // The pool of a directory's default may have lost its servers since. The commands of earlier versions refused that.
-        let checks_placement = striping.is_some() || schema_version < 4;
+        let checks_placement = striping.is_some()
+            || stripefs_controller_state::get_cluster_version(transaction)?
+                < stripefs_layout::ClusterVersion(4);
         let striping = striping.clone().or_else(|| parent.get_default_striping()).unwrap_or_default();
         if checks_placement {
             stripefs_controller_state::check_striping(transaction, &striping)?;

@@ -20,7 +20,8 @@ use crate::{MetadataStateMachine, RootDirectory};
 
 fn apply_change(view: &mut MemoryView, change: Change) -> Reply {
     let command = Command { term: 1, time: Timestamp::default(), change }
-        .encode_command(stripefs_layout::ClusterVersion::CURRENT);
+        .encode_command(stripefs_layout::ClusterVersion::CURRENT)
+        .unwrap();
     decode_value(&view.apply_command(&MetadataStateMachine, &command).unwrap()).unwrap()
 }
 

@@ -148,7 +148,7 @@ impl Leader {
                 );
             }
             Request::ChangeMetadataMembership(change) => {
-                encode_response::<ChangeMetadataMembership>(self.store.change_membership(change).await?)
+                encode_response::<ChangeMetadataMembership>(self.change_membership(change).await?)
             }
         })
     }

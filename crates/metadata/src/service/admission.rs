@@ -31,6 +31,14 @@ fn is_permitted(role: Role, request: &MetadataRequest) -> bool {
             AdministrationRequest::ListRevokedNames(_) | AdministrationRequest::ListAppliedRevocations(_),
         ) => true,
         MetadataRequest::Administration(_) => role == Role::Administrator,
+        MetadataRequest::Version(request) => match request {
+            VersionRequest::GetReplicaVersion(_) | VersionRequest::GetClusterVersion(_) => true,
+            VersionRequest::ReportServerVersion(_) => role == Role::Server,
+            VersionRequest::ReportClientVersion(_) => matches!(role, Role::Client | Role::Administrator),
+            VersionRequest::GetUpgradeStatus(_) | VersionRequest::FinalizeUpgrade(_) => {
+                role == Role::Administrator
+            }
+        },
     }
 }
 
@@ -91,6 +99,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
         | MetadataRequest::Server(_)
         | MetadataRequest::Relay(_)
         | MetadataRequest::Deadline(_)
+        | MetadataRequest::Version(_)
         | MetadataRequest::Administration(_) => None,
     }
 }

@@ -95,6 +95,7 @@ impl Leader {
                 Ok(encode_response::<ExtendAttempt>(self.extend_attempt(&call)))
             }
             MetadataRequest::Deadline(_) => Ok(encode_response::<ReadLeaderClock>(self.get_clock())),
+            MetadataRequest::Version(request) => Box::pin(self.answer_version_request(request)).await,
             MetadataRequest::Relay(_) => {
                 Err(MetadataError::InvalidRequest("a request is relayed at most once".into()).into())
             }
@@ -105,7 +106,11 @@ impl Leader {
     async fn check_suspension(&self, request: &MetadataRequest) -> Result<(), MetadataError> {
         use AdministrationRequest as Administration;
         match request {
+            MetadataRequest::Version(VersionRequest::FinalizeUpgrade(_)) => {
+                self.controller.check_verification().await
+            }
             MetadataRequest::Server(_)
+            | MetadataRequest::Version(_)
             | MetadataRequest::Session(
                 SessionRequest::CheckLeader(_)
                 | SessionRequest::WaitForLeadership(_)
@@ -313,7 +318,7 @@ impl Leader {
         let controller = &self.controller;
         Ok(match request {
             ServerRequest::JoinCluster(request) => {
-                let response = controller.register_server(request).await?;
+                let response = self.register_server(request).await?;
                 self.record_server_credential(response.server, credential_name).await?;
                 encode_response::<JoinCluster>(response)
             }

@@ -15,6 +15,7 @@ use stripefs_flow::{CreditPool, Flow, Rounds, Window};
 use stripefs_layout::{BootTime, ClusterVersion, Coding, DEFAULT_COPY_COUNT, FileId, Generation, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{Create, MetadataError, NewFile, SetStriping};
+use stripefs_rpc::Transport;
 use stripefs_runtime::Runtime;
 
 use super::Replica;
@@ -27,6 +28,7 @@ use super::quotas::Quotas;
 use super::removed_files::RemovedFiles;
 use super::shared_sizes::SharedSizes;
 use super::truncate_gates::TruncateGates;
+use super::upgrade::ServerVersions;
 use crate::failure::{Failure, Result};
 use crate::session::{LockWaiters, ReportTable, SessionTable};
 use crate::state::tables::{OPEN_FILES, RETAINED_FILES, SESSIONS};
@@ -41,7 +43,10 @@ const MAX_CLIENT_PROPOSAL_COUNT: u64 = 2048;
 pub(super) struct Leader {
     pub runtime: Runtime,
     pub store: Arc<dyn ReplicatedStore>,
+    pub transport: Arc<dyn Transport>,
     pub term: u64,
+    pub start_time: BootTime,
+    pub server_versions: ServerVersions,
     pub capability_key: CapabilityKey,
     pub controller: Arc<Controller>,
     sessions: Arc<SharedSessions>,
@@ -110,7 +115,7 @@ async fn commit_command<T: DeserializeOwned>(
     version: ClusterVersion,
     command: Command,
 ) -> Result<T> {
-    let reply: Reply = decode_value(&store.propose_command(command.encode_command(version)).await?)?;
+    let reply: Reply = decode_value(&store.propose_command(command.encode_command(version)?).await?)?;
     Ok(decode_value(&reply?)?)
 }
 
@@ -130,7 +135,12 @@ impl Leader {
     pub async fn start(replica: &Replica, term: u64) -> Result<Arc<Self>> {
         let Replica { runtime, transport, store, options, .. } = replica;
         let view = store.get_view();
-        let version = runtime.run_blocking(move || check_schema(&*view)).await?.max(ClusterVersion::PREVIOUS);
+        // The view has all commands of earlier terms, so only a new cluster has no version. Data of the releases before the
+        // previous one rises to its version, since their nodes cannot connect.
+        let version = match runtime.run_blocking(move || check_schema(&*view)).await? {
+            None if !options.starts_unfinalized => ClusterVersion::CURRENT,
+            stored_version => stored_version.unwrap_or_default().max(ClusterVersion::PREVIOUS),
+        };
         let change = Change::BeginTerm { root: options.root_directory, new_key: generate_key(runtime) };
         let key: CapabilityKey =
             commit_command(&**store, version, Command { term, time: runtime.get_wall_time(), change })
@@ -176,6 +186,9 @@ impl Leader {
                 runtime.clone(),
                 Window::with_fixed_size(MAX_CLIENT_PROPOSAL_COUNT * PROPOSAL_COST),
             ),
+            start_time: runtime.get_boot_time(),
+            server_versions: ServerVersions::default(),
+            transport: transport.clone(),
             runtime,
             store,
             term,
@@ -246,6 +259,14 @@ impl Leader {
 
     /// Commits `change` without regard to read leases.
     pub async fn propose_change<T: DeserializeOwned>(&self, change: Change) -> Result<T> {
+        self.commit_in_version(self.controller.get_cluster_version(), change).await
+    }
+
+    pub async fn commit_in_version<T: DeserializeOwned>(
+        &self,
+        version: ClusterVersion,
+        change: Change,
+    ) -> Result<T> {
         let id = change.get_request_id();
         let _credit = match id {
             Some(id) => Some(
@@ -254,12 +275,7 @@ impl Leader {
             None => None,
         };
         let command = Command { term: self.term, time: self.runtime.get_wall_time(), change };
-        let result = self
-            .propose_before_deadline(
-                id,
-                commit_command(&*self.store, self.controller.get_cluster_version(), command),
-            )
-            .await;
+        let result = self.propose_before_deadline(id, commit_command(&*self.store, version, command)).await;
         self.controller.notify_state_changed();
         result
     }

@@ -74,6 +74,7 @@ impl Conflicts {
             | Change::StartMigration(StartMigration { file, restriping: Some(_), .. }) => (Some(*file), Vec::new()),
             Change::ResetTimes(request) => (Some(request.file), Vec::new()),
             Change::BeginTerm { .. }
+            | Change::FinalizeUpgrade
             | Change::StartMigration(_)
             | Change::PauseMigrations(_)
             | Change::SetCopyCount(_)

@@ -29,6 +29,7 @@ mod server_credentials;
 mod sessions;
 mod shared_sizes;
 mod truncate_gates;
+mod upgrade;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -41,7 +42,7 @@ use parking_lot::Mutex;
 use stripefs_consensus::ReplicatedStore;
 use stripefs_protocol::Frame;
 use stripefs_protocol::metadata::{
-    AdministrationRequest, ClusterStatus, MetadataError, MetadataRequest, SessionRequest,
+    AdministrationRequest, ClusterStatus, MetadataError, MetadataRequest, SessionRequest, VersionRequest,
 };
 use stripefs_rpc::{Peer, Responder, Service, Transport};
 use stripefs_runtime::Runtime;
@@ -204,6 +205,9 @@ impl Replica {
                 let view = self.store.get_view();
                 let names = self.runtime.run_blocking(move || crate::list_revoked_names(&*view)).await?;
                 Ok(Frame::encode(&Ok::<_, MetadataError>(names)))
+            }
+            MetadataRequest::Version(VersionRequest::GetReplicaVersion(_)) => {
+                Ok(Frame::encode(&Ok::<_, MetadataError>(stripefs_layout::ClusterVersion::CURRENT)))
             }
             request => {
                 if matches!(request, MetadataRequest::Session(SessionRequest::WaitForLeadership(_))) {

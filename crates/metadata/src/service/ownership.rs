@@ -11,7 +11,9 @@ use crate::failure::Result;
 
 /// Returns the session and the lease holder in whose name `request` acts.
 fn get_actors(request: &MetadataRequest) -> (Option<SessionId>, Option<LeaseHolder>) {
-    use MetadataRequest::{Administration, Deadline, Layout, Lease, Namespace, Relay, Server, Session};
+    use MetadataRequest::{
+        Administration, Deadline, Layout, Lease, Namespace, Relay, Server, Session, Version,
+    };
     let get_opening_session = |create: &Create| create.open.map(|(session, _)| session);
     match request {
         Namespace(NamespaceRequest::Open(open)) => (Some(open.session), open.holder),
@@ -38,8 +40,9 @@ fn get_actors(request: &MetadataRequest) -> (Option<SessionId>, Option<LeaseHold
             | NamespaceChange::RemoveDirectory(..)
             | NamespaceChange::ReplaceDirectory(..) => (None, Some(*holder)),
         },
-        Namespace(_) | Layout(_) | Session(_) | Lease(_) | Server(_) | Administration(_) | Relay(_)
-        | Deadline(_) => (None, None),
+        Version(VersionRequest::ReportClientVersion(report)) => (Some(report.session), None),
+        Version(_) | Namespace(_) | Layout(_) | Session(_) | Lease(_) | Server(_) | Administration(_)
+        | Relay(_) | Deadline(_) => (None, None),
     }
 }
 

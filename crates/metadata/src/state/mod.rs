@@ -8,6 +8,7 @@ pub(crate) mod retentions;
 pub(crate) mod sessions;
 pub(crate) mod tables;
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,7 +20,9 @@ pub(crate) use sessions::SessionRecord;
 use stripefs_consensus::{StateMachine, StoreError, Transaction, View, decode_value, encode_value};
 use stripefs_controller_state::FIRST_COMMAND_TAG;
 use stripefs_controller_state::command::timeline::{MIN_SKIPPED_ID_COUNT, has_timeline};
-use stripefs_controller_state::version::{get_cluster_version, raise_cluster_version};
+use stripefs_controller_state::version::{
+    CLUSTER_VERSION, ReleasedVariants, get_cluster_version, raise_cluster_version,
+};
 use stripefs_layout::{ClientId, ClusterVersion, FileId, ServerId, SessionId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
@@ -111,6 +114,8 @@ pub(crate) enum Change {
     /// Like `Rename`, with the condition of `RemoveDirectory`.
     ReplaceDirectory(Rename, FileId),
     ResetTimes(ResetTimes),
+    /// Raises the cluster version to the one in the command's first byte.
+    FinalizeUpgrade,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,8 +128,11 @@ pub(crate) enum LockOutcome {
 
 impl Command {
     /// The first byte is the cluster version, as the proposer knows it.
-    pub fn encode_command(&self, version: ClusterVersion) -> Vec<u8> {
-        encode_value(&(version, self))
+    pub fn encode_command(&self, version: ClusterVersion) -> Result<Vec<u8>, MetadataError> {
+        static RELEASED_VARIANTS: LazyLock<ReleasedVariants> =
+            LazyLock::new(|| ReleasedVariants::parse_schema(include_str!("../../state.v4.schema")));
+        RELEASED_VARIANTS.check_command(self, version)?;
+        Ok(encode_value(&(version, self)))
     }
 }
 
@@ -205,6 +213,7 @@ impl Change {
             | Self::SweepRetentions
             | Self::FenceWriters(_)
             | Self::ResetTimes(_)
+            | Self::FinalizeUpgrade
             | Self::UpdateOpenFiles(_)
             | Self::AdvanceSweepTimer(_)
             | Self::RecordServerCredential(..)
@@ -217,17 +226,17 @@ impl Change {
 fn check_schema_version(version: u8) -> Result<(), StoreError> {
     if !(1..=ClusterVersion::CURRENT.0).contains(&version) {
         return Err(StoreError(format!(
-            "schema version {version} is not supported; this build supports versions 1 to {}",
+            "schema version {version} is not supported; this build supports versions 1 to {}; install the release that the other servers run",
             ClusterVersion::CURRENT
         )));
     }
     Ok(())
 }
 
-/// Fails if a later version of the schema initialized the store.
-pub(crate) fn check_schema(view: &dyn View) -> Result<ClusterVersion, StoreError> {
-    let version = get_cluster_version(view)?;
-    check_schema_version(version.0).map(|()| version)
+/// Returns the cluster version, unless the state is empty. Fails if it is later than this build's.
+pub(crate) fn check_schema(view: &dyn View) -> Result<Option<ClusterVersion>, StoreError> {
+    let version = CLUSTER_VERSION.get_row(view, &())?;
+    version.map(|version| check_schema_version(version).map(|()| ClusterVersion(version))).transpose()
 }
 
 /// Skips the file and session IDs that clients may hold from changes that an unnoticed rollback has lost. The
@@ -276,18 +285,20 @@ fn check_deleted(view: &dyn View, directory: FileId) -> Result<()> {
 /// Returns the encoded response, and clears `is_final` if the request is to be tried again.
 fn apply_change(
     transaction: &mut dyn Transaction,
-    version: u8,
+    command_version: ClusterVersion,
     change: Change,
     now: Timestamp,
     is_final: &mut bool,
 ) -> Result<Bytes> {
     match change {
         Change::BeginTerm { root, new_key } => {
-            encode_response(begin_term(transaction, ClusterVersion(version), root, new_key, now))
+            encode_response(begin_term(transaction, command_version, root, new_key, now))
         }
         Change::Create(request) => {
-            let attributes = namespace::create_file(transaction, &request, version, now)?;
-            if let Some((session, _)) = request.open.filter(|_| version >= 4) {
+            let attributes = namespace::create_file(transaction, &request, now)?;
+            if let Some((session, _)) = request.open
+                && get_cluster_version(transaction)? >= ClusterVersion(4)
+            {
                 let update = open_files::OpenFileUpdate { session, file: attributes.file, is_open: true };
                 open_files::update_open_files(transaction, &[update])?;
             }
@@ -333,7 +344,7 @@ fn apply_change(
         }
         Change::SetCopyCount(request) => {
             namespace::get_regular_file(transaction, request.file)?;
-            encode_response(stripefs_controller_state::set_copy_count(transaction, &request, version))
+            encode_response(stripefs_controller_state::set_copy_count(transaction, &request))
         }
         Change::StartArchiveAction(request) => {
             let description = namespace::describe_file(transaction, request.file, now)?;
@@ -379,6 +390,7 @@ fn apply_change(
             tables::SERVER_CREDENTIALS.put_row(transaction, &server, &name);
             Ok(Bytes::new())
         }
+        Change::FinalizeUpgrade => encode_response(raise_cluster_version(transaction, command_version)),
         Change::SweepRetentions => encode_response(retentions::sweep_retentions(transaction)),
         Change::SweepClients { after } => encode_response(replies::sweep_clients(transaction, after)),
     }
@@ -386,7 +398,7 @@ fn apply_change(
 
 fn apply_once(
     transaction: &mut dyn Transaction,
-    version: u8,
+    command_version: ClusterVersion,
     Command { term, time, change }: Command,
 ) -> Result<Reply> {
     let current_term = LEADER_TERM.get_row(transaction, &())?;
@@ -406,8 +418,9 @@ fn apply_once(
     let is_limited = change.is_limited_by_quotas();
     let closed_file = if let Change::RenameOverClosedFile(_, file) = change { Some(file) } else { None };
     // The commands of earlier versions must keep their effect.
-    let names = if version >= 4 { change.list_removed_names() } else { Vec::new() };
-    let changed_file = change.get_changed_file().filter(|_| version >= 4);
+    let is_version_4 = get_cluster_version(transaction)? >= ClusterVersion(4);
+    let names = if is_version_4 { change.list_removed_names() } else { Vec::new() };
+    let changed_file = change.get_changed_file().filter(|_| is_version_4);
     let apply = |transaction: &mut dyn Transaction| {
         for file in
             namespace::directory::find_named_files(transaction, &names)?.into_iter().chain(changed_file)
@@ -415,7 +428,7 @@ fn apply_once(
             stripefs_controller_state::reset_change_time(transaction, file, time)?;
         }
         quota::keep_charged_links(transaction, &names, |transaction| {
-            apply_change(transaction, version, change, time, &mut is_final)
+            apply_change(transaction, command_version, change, time, &mut is_final)
         })
     };
     let reply = convert_to_reply(match quota::charge_changed_files(transaction, closed_file, apply) {
@@ -453,7 +466,8 @@ impl StateMachine for MetadataStateMachine {
             return Ok(quota::charge_changed_files(transaction, None, apply)?.0);
         }
         check_schema_version(tag)?;
-        let result = apply_once(transaction, tag, decode_value(body)?).and_then(|reply| Ok(reply?));
+        let result =
+            apply_once(transaction, ClusterVersion(tag), decode_value(body)?).and_then(|reply| Ok(reply?));
         Ok(encode_value(&convert_to_reply(result)?))
     }
 }

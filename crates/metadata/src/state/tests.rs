@@ -12,7 +12,7 @@ use super::*;
 
 fn apply_in_term(view: &mut MemoryView, term: u64, change: Change) -> Reply {
     let command =
-        Command { term, time: Timestamp::default(), change }.encode_command(ClusterVersion::CURRENT);
+        Command { term, time: Timestamp::default(), change }.encode_command(ClusterVersion::CURRENT).unwrap();
     decode_value(&view.apply_command(&MetadataStateMachine, &command).unwrap()).unwrap()
 }
 

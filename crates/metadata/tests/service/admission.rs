@@ -68,8 +68,8 @@ async fn only_the_current_leader_answers_reads() {
 
 #[test]
 fn a_command_of_an_unknown_schema_version_is_refused() {
-    let error = MemoryView::default().apply_command(&MetadataStateMachine, &[5, 0]).unwrap_err();
-    assert!(error.to_string().contains("schema version 5 is not supported"));
+    let error = MemoryView::default().apply_command(&MetadataStateMachine, &[6, 0]).unwrap_err();
+    assert!(error.to_string().contains("schema version 6 is not supported"));
 }
 
 #[tokio::test(start_paused = true)]

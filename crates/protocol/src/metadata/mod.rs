@@ -20,6 +20,7 @@ mod server;
 mod session;
 mod slowdown;
 mod totals;
+mod version;
 
 pub use administration::*;
 pub use archive::*;
@@ -42,6 +43,7 @@ pub use server::*;
 pub use session::*;
 pub use slowdown::*;
 pub use totals::*;
+pub use version::*;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MetadataRequest {
@@ -53,4 +55,5 @@ pub enum MetadataRequest {
     Lease(LeaseRequest),
     Relay(RelayRequest),
     Deadline(DeadlineRequest),
+    Version(VersionRequest),
 }

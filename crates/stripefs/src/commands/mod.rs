@@ -15,7 +15,7 @@ use anyhow::Result;
 use archiving::{archive, restore, tier};
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use inspection::{client, df, find, fsck, status, top, wait, web};
-use nodes::{metadata, mount, mount_helper, server};
+use nodes::{metadata, mount, mount_helper, server, upgrade};
 use placement::{getstripe, migrate, migration, mirror, rebalance, setstripe};
 use runtime::run_async;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -77,6 +77,9 @@ enum Command {
     /// Run, list, add, drain and remove storage servers
     #[command(subcommand)]
     Server(server::ServerCommand),
+    /// Follow and finalize a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     Mount(mount::MountArguments),
     Status(status::StatusArguments),
     Wait(wait::WaitArguments),
@@ -131,6 +134,7 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
         Command::Generate(command) => command.run_command(Arguments::command()),
         Command::Metadata(command) => command.run_command(&selector),
         Command::Server(command) => command.run_command(&selector),
+        Command::Upgrade(command) => run_async(command.run_command(&selector)),
         Command::Mount(arguments) => arguments.run_command(&selector),
         Command::Status(arguments) => run_async(arguments.run_command(&selector)),
         Command::Find(arguments) => run_async(arguments.run_command(&selector)),

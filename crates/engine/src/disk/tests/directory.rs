@@ -3,7 +3,7 @@
 use std::fs;
 
 use super::*;
-use crate::disk::superblock::{FORMAT_VERSION, SUPERBLOCK_NAME, encode_superblock};
+use crate::disk::superblock::{FORMAT_VERSION, PREVIOUS_FORMAT_VERSION, SUPERBLOCK_NAME, encode_superblock};
 
 #[test]
 fn a_target_is_locked_while_it_is_open_and_keeps_its_identity() {
@@ -41,18 +41,22 @@ fn an_unknown_version_or_a_corrupt_superblock_is_refused() {
     assert!(matches!(open_without_maintenance(&disk), Err(OpenError::Corrupt(_))));
     disk.lock_state().image.flip_bit(SUPERBLOCK_NAME, 8);
     assert!(
-        matches!(open_without_maintenance(&disk), Err(OpenError::UnsupportedVersion { version }) if version == FORMAT_VERSION ^ 0x10)
+        matches!(open_without_maintenance(&disk), Err(OpenError::UnsupportedVersion { version }) if version == PREVIOUS_FORMAT_VERSION ^ 0x10)
     );
 }
 
 #[test]
-fn opening_a_version_1_target_raises_its_version_and_keeps_its_disk_id() {
+fn a_version_1_target_keeps_its_disk_id_and_gets_the_current_version_only_on_request() {
     let directory = tempfile::tempdir().unwrap();
     let open_store = || DiskStore::open(directory.path(), DiskOptions::default()).unwrap();
     let disk = open_store().get_identity().disk;
     let path = directory.path().join(SUPERBLOCK_NAME);
     fs::write(&path, encode_superblock(1, disk)).unwrap();
     assert_eq!(open_store().get_identity().disk, disk);
+    assert_eq!(fs::read(&path).unwrap(), encode_superblock(PREVIOUS_FORMAT_VERSION, disk));
+    assert!(!open_store().get_format_version().is_current());
+    open_store().raise_format_version().unwrap();
+    assert!(open_store().get_format_version().is_current());
     assert_eq!(fs::read(path).unwrap(), encode_superblock(FORMAT_VERSION, disk));
 }
 

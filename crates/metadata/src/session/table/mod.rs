@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use stripefs_layout::{BootTime, ClientId, FileId, Generation, SessionId};
+use stripefs_layout::{BootTime, ClientId, ClusterVersion, FileId, Generation, SessionId};
 use stripefs_protocol::metadata::{LayoutLock, MetadataError, SessionState};
 use stripefs_protocol::timing::{
     LEASE_DURATION, MAX_CLOCK_RATE_ERROR, PAGE_LEASE_DURATION, SESSION_TIMEOUT, WRITE_ATTEMPT_LIFETIME,
@@ -46,6 +46,8 @@ fn get_release_timeout() -> Duration {
 #[derive(Default)]
 struct Session {
     client: ClientId,
+    /// Counts only while the reporter is `client`.
+    reported_version: Option<(ClientId, ClusterVersion)>,
     credential_name: String,
     contact_time: BootTime,
     silence: Duration,
@@ -249,6 +251,19 @@ impl SessionTable {
             _ => SessionState::Active,
         };
         Some((state, session.silence, session.locked_files.len() as u64))
+    }
+
+    pub fn record_version(&mut self, report: &stripefs_protocol::metadata::ReportClientVersion) {
+        if let Some(session) = self.sessions.get_mut(&report.session) {
+            session.reported_version = Some((report.client, report.version));
+        }
+    }
+
+    /// A client that renews its session without a report is of the previous release.
+    pub fn get_version(&self, id: SessionId) -> Option<ClusterVersion> {
+        let session = self.sessions.get(&id)?;
+        let reported = session.reported_version.filter(|(client, _)| *client == session.client);
+        reported.map(|(_, version)| version).or(session.has_renewed.then_some(ClusterVersion::PREVIOUS))
     }
 
     /// Returns up to `limit` locks that match both filters.

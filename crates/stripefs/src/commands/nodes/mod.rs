@@ -6,3 +6,4 @@ pub mod mount;
 pub mod mount_helper;
 pub mod server;
 pub mod server_checks;
+pub mod upgrade;

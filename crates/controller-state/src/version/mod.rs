@@ -1,5 +1,8 @@
 //! The committed cluster version.
 
+mod released_variants;
+
+pub use released_variants::ReleasedVariants;
 use stripefs_consensus::{StoreError, Table, Transaction, View};
 use stripefs_layout::ClusterVersion;
 

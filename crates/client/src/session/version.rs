@@ -1,0 +1,58 @@
+//! Reports this client's version, and follows the cluster's.
+
+use std::time::Duration;
+
+use stripefs_layout::ClusterVersion;
+use stripefs_protocol::metadata::ReportClientVersion;
+use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
+use tokio::sync::watch;
+
+use super::Session;
+use crate::context::Context;
+
+/// Applies only until the finalization. Thousands of clients send these reports.
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct VersionLink {
+    cluster_version: parking_lot::Mutex<ClusterVersion>,
+    /// Of the last renewal.
+    leader_term: watch::Sender<u64>,
+}
+
+impl VersionLink {
+    pub(crate) fn record_leader_term(&self, term: u64) {
+        self.leader_term.send_if_modified(|known| std::mem::replace(known, term) != term);
+    }
+}
+
+impl Context {
+    /// Is the previous version until the first session's report is answered.
+    pub(crate) fn get_cluster_version(&self) -> ClusterVersion {
+        *self.sessions.version_link.cluster_version.lock()
+    }
+
+    pub(super) async fn report_version(&self, session: &Session) -> ! {
+        let link = &self.sessions.version_link;
+        let mut leader_term = link.leader_term.subscribe();
+        loop {
+            let mut reported_term = *leader_term.borrow();
+            let report = ReportClientVersion {
+                session: session.id,
+                client: self.id,
+                version: ClusterVersion::CURRENT,
+            };
+            let reply = self.metadata.call(report, Some(UNREACHABLE_TIMEOUT)).await;
+            if let Ok(committed) = reply {
+                let mut known = link.cluster_version.lock();
+                (*known, reported_term) = (committed.version.max(*known), committed.leader_term);
+            }
+            let next_leader = async { drop(leader_term.wait_for(|term| *term > reported_term).await) };
+            if reply.is_ok() && self.get_cluster_version().is_current() {
+                next_leader.await;
+            } else {
+                _ = self.runtime.run_with_timeout(REPORT_INTERVAL, next_leader).await;
+            }
+        }
+    }
+}
