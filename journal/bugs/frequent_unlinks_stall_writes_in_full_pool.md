@@ -8,6 +8,6 @@
 **Cause.** By the source, each deletion of a replica extends `has_recent_deletion` by 0.6 s, whatever its size. So the pool never counts as full, and
 each request uses its whole timeout. An allocation waits for that flag without a limit.
 
-**Open.** No fix was built. The controller would have to compare the deleted bytes with the pool's excess, but does not know a replica's size.
+**Fix.** The controller [compares the deleted bytes with the pool's excess](../pending-frees.md).
 
-**Test.** The expected failure `frequent_deletions_delay_consecutive_refusals_only_once` in `crates/system-tests/tests/system/space/unlinks.rs`.
+**Test.** `frequent_deletions_delay_consecutive_refusals_only_once` in `crates/system-tests/tests/system/space/unlinks.rs`.

@@ -6,6 +6,6 @@
 
 **Cause.** Renames [do not wait for the report of a close](quota_wait_stalls_other_renames.md) for 3 s after such a wait has timed out.
 
-**Open.** Without that pause, the waits stall all renames of the mount. The same pause for writes [was undone](msync_at_full_quota_stalls.md).
+**Fix.** The leader [asks the file's holders for their closes](../pending-frees.md), which takes a round trip. So the pause is gone, and the waits still do not add up.
 
-**Test.** The expected-failure test `retry_after_close_gets_false_edquot`.
+**Test.** `a_refused_call_succeeds_just_after_the_close_on_any_client`.

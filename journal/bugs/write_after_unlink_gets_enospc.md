@@ -16,6 +16,6 @@ other test there checks the bound.
 **Cost.** `ENOSPC` takes about 3 s after an unlink that frees too little. An unlink reads the file's record once more, and locks the cluster map.
 An earlier build's client cannot decode the new error.
 
-**Open.** An unlink within 6 s of the one that began an interval [begins no other](unlinks_stall_writes_in_full_pool.md), as the expected failure
-`a_write_waits_for_the_second_of_two_unlinks` shows. By the source, the interval also ends too early for a file that is closed long after its unlink, or that the
-leader retains for 5 s after a stale handle. A new leader does not know of earlier unlinks.
+**Replaced.** An unlink within 6 s of the one that began an interval [began no other](unlinks_stall_writes_in_full_pool.md), and the interval ended too early for
+a file that was closed long after its unlink. The leader now [counts the bytes](../pending-frees.md). The tests are
+`a_write_waits_for_the_second_of_two_unlinks` and `an_unlinked_file_delays_enospc_only_once_it_is_closed`.

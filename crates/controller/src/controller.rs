@@ -40,6 +40,8 @@ pub trait LayoutLocks: Send + Sync + 'static {
     fn has_older_lock(&self, file: FileId, generation: Generation) -> bool;
     /// Returns whether a client holds `file` for writing. This only decides when the file is sealed.
     fn has_writers(&self, file: FileId) -> bool;
+    /// Returns those of `files` that a client still has open after this call began. It omits those without an answer.
+    fn confirm_open_files(&self, files: Vec<FileId>) -> futures::future::BoxFuture<'_, Vec<FileId>>;
     /// Recalls the read leases on `file`, which must have a queued migration. Returns whether none is left.
     fn recall_read_leases(&self, file: FileId) -> bool;
     /// Returns until when a slow client has asked that `file` keeps its generation.
@@ -64,6 +66,7 @@ pub struct Controller {
     /// One for each file that has a reconciler.
     pub(crate) mailboxes: Mutex<BTreeMap<FileId, Arc<Mailbox>>>,
     /// Each file's part of `ClusterMap::reservations`. Lock it after the cluster map.
+    pub(crate) unlinked_files: Mutex<BTreeMap<FileId, crate::requests::unlinked_files::UnlinkedFile>>,
     pub(crate) file_reservations: Mutex<BTreeMap<FileId, Reservations>>,
     /// The same for `ClusterMap::busy_targets`.
     pub(crate) file_busy_targets: Mutex<BTreeMap<FileId, BTreeSet<TargetId>>>,
@@ -141,6 +144,7 @@ impl Controller {
                     .with_defect(options.space_defect),
             ),
             mailboxes: Mutex::default(),
+            unlinked_files: Mutex::default(),
             file_reservations: Mutex::default(),
             file_busy_targets: Mutex::default(),
             slots: TargetSlots::new(options.target_slot_count),

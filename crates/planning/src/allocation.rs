@@ -220,7 +220,7 @@ fn choose_write_sets(
         Ok(write_sets)
     } else if candidates.has_full_target() {
         let cluster = candidates.cluster;
-        Err(if cluster.pools.values().any(|pool| cluster.has_recent_deletion(pool)) {
+        Err(if cluster.pools.values().any(|pool| pool.expects_space(0)) {
             MetadataError::Unavailable("the space of deleted replicas is not reported yet".into())
         } else {
             FileError::NoSpace.into()

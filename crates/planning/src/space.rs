@@ -47,10 +47,6 @@ impl Reservations {
         unwritten.filter(|&(_, bytes)| bytes > 0)
     }
 
-    pub fn list_releasing_targets(&self) -> impl Iterator<Item = TargetId> {
-        self.0.iter().filter(|(_, reservation)| reservation.releasable_bytes > 0).map(|(&target, _)| target)
-    }
-
     pub fn add_unwritten_bytes(&mut self, target: TargetId, unwritten_bytes: u64) {
         self.combine_reservation(
             target,
@@ -194,6 +190,20 @@ impl PoolSpace {
     /// Returns whether less than 5% remain below the headroom, which no single target's usage shows.
     pub fn is_near_limit(&self) -> bool {
         self.headroom_bytes > 0 && self.get_spare_bytes() < self.limit_bytes / 20
+    }
+
+    /// Returns the least that must be freed before a write that lacks space can succeed.
+    pub(crate) fn get_deficit_bytes(&self) -> u64 {
+        if self.is_at_limit() {
+            (self.demand_bytes - self.limit_bytes).saturating_add(1)
+        } else {
+            MIN_AVAILABLE_BYTES
+        }
+    }
+
+    /// Unlike [`Self::is_near_limit`], this also holds for a pool without headroom.
+    pub fn is_nearly_full(&self) -> bool {
+        self.get_available_bytes() < self.limit_bytes / 20
     }
 
     /// Returns what new files can use now.

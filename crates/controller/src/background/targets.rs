@@ -80,10 +80,11 @@ async fn list_jobs(
                 let needs_evacuation =
                     needs_evacuation(&cluster, &counters, id) && evacuation_count > Some(0);
                 let has_agreed = reader.has_server_agreed(&cluster.get_server(id).record.name);
-                let needs_deletion = counters.retired_replica_count > 0
-                    && !schedule.running_jobs.contains(&(id, Job::DeleteRetired))
+                let needs_deletion = !schedule.running_jobs.contains(&(id, Job::DeleteRetired))
                     && ((has_agreed && cluster.is_available(id)) || cluster.is_lost(id))
-                    && !RETIRED_REPLICAS.scan_rows(view, &id, None, 1)?.is_empty();
+                    && (cluster.get_retired_bytes(id) > 0
+                        || (counters.retired_replica_count > 0
+                            && !RETIRED_REPLICAS.scan_rows(view, &id, None, 1)?.is_empty()));
                 let needs_collection = has_agreed
                     && cluster.is_stable(id)
                     && schedule.orphan_collections.get(&id).is_none_or(|&(registration, time)| {
@@ -201,14 +202,17 @@ async fn delete_retired_replicas(
     controller: &Arc<Controller>,
     target: TargetId,
 ) -> Result<(), MetadataError> {
-    let mut cursor = None;
+    let (mut cursor, retired_bytes) = (None, controller.cluster.read().get_retired_bytes(target));
     loop {
         let mut rows = controller
             .read_state_in_background(move |view, _| {
                 RETIRED_REPLICAS.scan_rows(view, &target, cursor.as_ref(), PAGE_SIZE)
             })
             .await?;
-        let Some(&(last_key, _)) = rows.last() else { return Ok(()) };
+        let Some(&(last_key, _)) = rows.last() else {
+            controller.cluster.write().record_deletion(target, retired_bytes);
+            return Ok(());
+        };
         cursor = Some(last_key);
         rows.retain(|(_, retired)| {
             retired.swap.is_none_or(|(file, generation)| !controller.locks.has_older_lock(file, generation))
@@ -218,12 +222,10 @@ async fn delete_retired_replicas(
         // If a lost disk returns, its replicas are collected as orphans.
         if !controller.cluster.read().is_lost(target) {
             let call = DeleteReplicas { target, replicas: replicas.clone(), epoch };
-            controller.cluster.write().record_deletion(target);
             controller
                 .call_storage(get_address(controller, target), Lane::Control, call)
                 .await
                 .map_err(convert_call_error)?;
-            controller.cluster.write().record_deletion(target);
         }
         controller.propose_command(&Command::ForgetRetiredReplicas { target, replicas }).await?;
     }

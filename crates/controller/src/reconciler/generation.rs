@@ -229,7 +229,7 @@ impl Reconciler {
         if step.has_writers || self.generation.has_write_demands() {
             record_pool_shortage(step);
         }
-        if self.generation.has_write_demands() {
+        if self.generation.has_write_demands() && self.admit_write_demands(step) {
             match plan_write(step, &self.generation.write_ranges, hash_pair(self.seed, step.record.revision))
             {
                 Ok(changes) if changes.is_empty() => self.generation.write_ranges.clear(),

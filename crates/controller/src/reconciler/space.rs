@@ -9,11 +9,14 @@ use stripefs_controller_state::command::object::{MemberChoice, ObjectChange};
 use stripefs_controller_state::command::shard::{ShardChange, ShardMove};
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
-use stripefs_controller_state::record::{FileRecord, GroupRecord, ObjectRecord, Replica, ShardRecord};
+use stripefs_controller_state::record::{
+    FileRecord, GroupRecord, ObjectRecord, Replica, SealState, ShardRecord,
+};
 use stripefs_layout::{BootTime, FileId, ReplicaId, TargetId};
 use stripefs_planning::cluster::{ClusterMap, HeadroomUse, SpaceDefect, TICK_INTERVAL, USAGE_DELAY_TICKS};
 use stripefs_planning::object_sizes::ObjectSizes;
 use stripefs_planning::space::Reservations;
+use stripefs_protocol::metadata::FileError;
 
 use super::failure_reports::FailureKind;
 use super::{Reconciler, Step};
@@ -29,8 +32,8 @@ pub struct SpaceState {
     measurement_time: Option<BootTime>,
     /// What the proposal in flight reserves, and the revision of the record that it was planned from.
     proposal: Option<(u64, Reservations)>,
-    /// The running restore has its reservation.
-    is_restore_reserved: bool,
+    /// Whether the running restore has its reservation. `None` before the first attempt.
+    is_restore_reserved: Option<bool>,
     /// What the account has of this file, unless an earlier reconciler has left that.
     published: Option<Reservations>,
 }
@@ -248,7 +251,23 @@ impl Reconciler {
 
     /// Returns whether the fill of a restore may run. A read needs no space, so it is served either way.
     pub(super) fn has_restore_space(&self) -> bool {
-        self.space.is_restore_reserved
+        self.space.is_restore_reserved == Some(true)
+    }
+
+    /// Returns whether the file may become writable. Overwrites need no budget, but those of bytes that are only in the
+    /// tier free nothing, so the restore's reservation must cover them. Fails the write demands if that does not fit.
+    pub(super) fn admit_write_demands(&mut self, step: &mut Step) -> bool {
+        if step.record.get_restore().is_none()
+            || step.record.seal_state == SealState::Unsealed
+            || self.has_restore_space()
+        {
+            return true;
+        }
+        if self.space.is_restore_reserved.is_some() && !step.awaits_space_account() {
+            self.fail_write_demands(FileError::NoSpace.into());
+        }
+        step.is_due(step.now + TICK_INTERVAL);
+        false
     }
 
     /// Publishes the file's reservations. Discards `changes` and returns false if another file has taken their space
@@ -258,16 +277,16 @@ impl Reconciler {
         self.space.sizes.forget_freed_objects(record);
         self.space.proposal.take_if(|(revision, _)| !is_proposing || *revision != record.revision);
         let mut reservations = self.compute_reservations(record);
-        self.space.is_restore_reserved &= record.get_restore().is_some();
-        if record.get_restore().is_some() && !self.space.is_restore_reserved {
+        self.space.is_restore_reserved.take_if(|_| record.get_restore().is_none());
+        if record.get_restore().is_some() && !self.has_restore_space() {
             let mut cluster = controller.cluster.write();
             let mut added = reservations.clone();
             added.remove_reservations(
                 &controller.file_reservations.lock().get(&self.file).cloned().unwrap_or_default(),
             );
             self.space.is_restore_reserved =
-                cluster.find_pool_shortage(&added, HeadroomUse::Forbidden).is_none();
-            if self.space.is_restore_reserved {
+                Some(cluster.find_pool_shortage(&added, HeadroomUse::Forbidden).is_none());
+            if self.has_restore_space() {
                 controller.replace_reservations(&mut cluster, self.file, &reservations);
                 self.space.published = Some(reservations.clone());
                 self.mailbox.wake_signal.notify_one();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stripefs_layout::FileId;
 use stripefs_planning::allocation::can_add_copies;
-use stripefs_planning::cluster::{TICK_INTERVAL, USAGE_DELAY_TICKS};
+use stripefs_planning::cluster::{Pool, TICK_INTERVAL, USAGE_DELAY_TICKS};
 use stripefs_protocol::metadata::MetadataError;
 
 use super::layout::{MAX_WAIT, Subscription};
@@ -59,7 +59,7 @@ impl Controller {
                 let cluster = self.cluster.read();
                 // At first the account lacks the copies of earlier leaders.
                 let is_complete = cluster.tick >= USAGE_DELAY_TICKS;
-                let is_exact = |pool| !cluster.has_recent_deletion(pool) && pool.get_unreported_bytes() == 0;
+                let is_exact = |pool: &Pool| !pool.expects_space(0) && pool.get_unreported_bytes() == 0;
                 (
                     is_complete && can_add_copies(&cluster, &record, added_count),
                     is_complete && cluster.pools.values().all(is_exact),

@@ -1,5 +1,6 @@
 //! Requests about one file's layout.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -61,16 +62,39 @@ fn requests_groups(cluster: &ClusterMap, record: &FileRecord, request: &GetLayou
     request.write_range.as_ref().is_some_and(|range| needs_groups(cluster, record, range))
 }
 
-fn may_use_unlinked_space(cluster: &ClusterMap, record: &FileRecord) -> bool {
+fn list_usable_pools(cluster: &ClusterMap, record: &FileRecord) -> BTreeSet<Option<String>> {
     let file_pool = &record.get_striping().placement.pool;
-    let mut usable_pools = cluster.pools.iter().filter(|(name, _)| file_pool.is_none() || *name == file_pool);
-    usable_pools.any(|(_, pool)| cluster.has_recent_unlink(pool))
+    cluster.pools.keys().filter(|name| file_pool.is_none() || *name == file_pool).cloned().collect()
 }
 
 impl Controller {
     /// Returns the file's layout once it is in effect. A sealed layout's capability permits only reads.
     pub async fn get_layout(self: &Arc<Self>, request: &GetLayout) -> Result<LayoutGrant, MetadataError> {
-        self.run_until_stopped(self.wait_for_layout(request)).await?
+        let answer = async {
+            let mut result = self.wait_for_layout(request).await;
+            let lacks_space = match &result {
+                Ok(grant) => grant.routes.iter().any(|route| route.is_full),
+                Err(error) => *error == FileError::NoSpace.into(),
+            };
+            // The controller's own requests write nothing.
+            if lacks_space && request.session.is_some() && self.awaits_frees(request.file).await {
+                match &mut result {
+                    Ok(grant) => grant.routes.iter_mut().for_each(|route| route.is_full = false),
+                    Err(error) => *error = MetadataError::AwaitingDeletion,
+                }
+            }
+            result
+        };
+        self.run_until_stopped(answer).await?
+    }
+
+    /// Boxed, because the measurement of an unlinked file gets its layout.
+    fn awaits_frees(self: &Arc<Self>, file: FileId) -> futures::future::BoxFuture<'_, bool> {
+        Box::pin(async move {
+            let Ok(record) = self.load_file(file) else { return false };
+            let pools = list_usable_pools(&self.cluster.read(), &record);
+            self.expects_space(file, &pools).await
+        })
     }
 
     async fn wait_for_layout(self: &Arc<Self>, request: &GetLayout) -> Result<LayoutGrant, MetadataError> {
@@ -91,10 +115,8 @@ impl Controller {
             } else if let Some(error) = subscription.as_ref().and_then(Subscription::get_failure)
                 && pending_write.is_some()
             {
-                let awaits_deletion = error == FileError::NoSpace.into()
-                    && may_use_unlinked_space(&self.cluster.read(), &record);
                 self.runtime.sleep(RETRY_DELAY).await;
-                return Err(if awaits_deletion { MetadataError::AwaitingDeletion } else { error });
+                return Err(error);
             } else if elapsed >= MAX_WAIT {
                 return Err(self.describe_blocker(request.file, &record, pending_write.is_none()));
             } else if subscription.take_if(|current| current.progress.has_ended).is_some() {
@@ -155,10 +177,7 @@ impl Controller {
         let is_sealed = record.seal_state == SealState::Sealed;
         let mode = if is_sealed { AccessMode::Read } else { request.mode };
         let describe_object = |object: &ObjectRecord| Route {
-            is_full: full_objects.contains(&object.id)
-                && !object
-                    .list_copies()
-                    .any(|copy| cluster.has_recent_unlink(&cluster.get_pool(copy.target))),
+            is_full: full_objects.contains(&object.id),
             ..build_route(&cluster, object)
         };
         LayoutGrant {
@@ -213,18 +232,6 @@ impl Controller {
         }
     }
 
-    /// Call after `file` has lost its last name, so that writes wait for its space.
-    pub fn notify_file_unlinked(&self, file: FileId) {
-        if let Ok(record) = self.load_file(file)
-            && !record.objects.is_empty()
-            && (record.seal_state != SealState::Sealed || record.stored_bytes > 0)
-        {
-            let replicas = record.objects.iter().flat_map(ObjectRecord::list_copies).map(|copy| copy.target);
-            let shards = record.list_shards().map(|(_, shard)| shard.location.target);
-            self.cluster.write().record_unlink(replicas.chain(shards));
-        }
-    }
-
     pub fn notify_owner_changed(self: &Arc<Self>, file: FileId) {
         if self.load_file(file).is_ok_and(|record| !record.objects.is_empty()) {
             self.submit_demands(file, [Demand::Relabel], None);
@@ -240,6 +247,7 @@ impl Controller {
     pub fn notify_file_changed(self: &Arc<Self>, file: FileId) {
         let Ok(record) = self.load_file(file) else {
             self.release_reservations(file);
+            self.record_file_deletion(file);
             return self.wake_reconciler(file);
         };
         self.locks.revoke_locks(file, record.generation);

@@ -12,3 +12,4 @@ mod status;
 mod stop_check;
 mod striping;
 mod totals;
+pub(crate) mod unlinked_files;

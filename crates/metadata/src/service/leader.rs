@@ -88,6 +88,10 @@ impl LayoutLocks for SharedSessions {
         !table.is_recovered() || table.locks.get_oldest_generation(file).is_some_and(|held| held < generation)
     }
 
+    fn confirm_open_files(&self, files: Vec<FileId>) -> futures::future::BoxFuture<'_, Vec<FileId>> {
+        Box::pin(super::removed_files::confirm_open_files(&self.table, &self.runtime, files))
+    }
+
     fn get_generation_hold_end(&self, file: FileId) -> BootTime {
         self.barrier_pauses.get_hold_end(file).unwrap_or_default()
     }

@@ -91,6 +91,7 @@ impl Leader {
             let page = self.retry_until_success("orphan scan", read_page).await;
             let Some(&(last_file, ())) = page.last() else { return };
             after = Some(last_file);
+            page.iter().for_each(|&(file, ())| self.controller.notify_file_unlinked(file));
             self.with_sessions(|table| page.into_iter().for_each(|(file, ())| table.locks.add_orphan(file)));
         }
     }
@@ -107,6 +108,7 @@ impl Leader {
                 }
             });
             if !files.is_empty() {
+                self.controller.prepare_deletions(&files).await;
                 let commit_deletion = || self.commit_change::<()>(Change::DeleteOrphans(files.clone()));
                 self.retry_until_success("orphan deletion", commit_deletion).await;
                 self.with_sessions(|table| table.locks.end_deletion());

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use stripefs_consensus::View;
 use stripefs_controller_state::get_file_summary;
 use stripefs_controller_state::record::tables::PENDING_FILES;
-use stripefs_layout::{BootTime, FileId};
+use stripefs_layout::FileId;
 use stripefs_protocol::metadata::{ALLOWANCE_DURATION, QuotaSubject, Rename, RenameMode, SetAttributes};
 use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
@@ -26,9 +26,8 @@ const MEASUREMENT_BATCH_SIZE: usize = 1024;
 /// By then a client has sent a renewal after the end of its allowance, and has the reply.
 const ALLOWANCE_TIMEOUT: Duration =
     ALLOWANCE_DURATION.saturating_add(SESSION_POLL_INTERVAL.saturating_mul(3));
-/// By then a client has reported an earlier close with a renewal.
-const CLOSE_REPORT_TIMEOUT: Duration = SESSION_POLL_INTERVAL.saturating_mul(3);
-const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the wait of a rename or a change of the owner for closes.
+const CLOSE_TIMEOUT: Duration = SESSION_POLL_INTERVAL.saturating_mul(3);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 fn is_unsealed(view: &dyn View, file: FileId) -> Result<bool> {
@@ -89,6 +88,39 @@ impl Leader {
         Ok(!files.is_empty())
     }
 
+    /// Returns those of `other_file` and the unlinked files of `subjects` that stay open.
+    pub async fn list_held_files(
+        &self,
+        subjects: Vec<QuotaSubject>,
+        other_file: Option<FileId>,
+    ) -> Result<Vec<FileId>> {
+        let mut files =
+            self.read_applied_state(move |view| Ok(list_charged_orphans(view, &subjects)?)).await?;
+        files.extend(other_file);
+        Ok(self.controller.list_held_files(files).await)
+    }
+
+    /// Returns for each of `quotas` the bytes of its unlinked files apart from `held_files`.
+    pub async fn count_pending_frees(
+        &self,
+        quotas: &[QuotaRecord],
+        held_files: Vec<FileId>,
+    ) -> Result<Vec<u64>> {
+        let mut frees =
+            Vec::from_iter(quotas.iter().map(|quota| (quota.subject, quota.usage.unlinked_bytes)));
+        let count_bytes = move |view: &dyn View| {
+            for file in held_files {
+                let (subjects, held_bytes) =
+                    (list_subjects(view, file)?, get_file_usage(view, file)?.unlinked_bytes);
+                for (_, bytes) in frees.iter_mut().filter(|(subject, _)| subjects.contains(subject)) {
+                    *bytes = bytes.saturating_sub(held_bytes);
+                }
+            }
+            Ok(frees.into_iter().map(|(_, bytes)| bytes).collect())
+        };
+        self.read_applied_state(count_bytes).await
+    }
+
     fn is_closed(&self, file: FileId) -> bool {
         self.with_sessions(|table| !table.may_have_unknown_writers() && !table.locks.is_locked(file))
     }
@@ -109,7 +141,7 @@ impl Leader {
                 Ok((quotas.collect::<Result<Vec<_>>>()?, get_file_usage(view, file)?.bytes))
             })
         };
-        let deadline = self.runtime.get_boot_time() + CLOSE_REPORT_TIMEOUT;
+        let deadline = self.runtime.get_boot_time() + CLOSE_TIMEOUT;
         let (mut quotas, bytes) = load_quotas(subjects).await?;
         quotas.retain(|quota| {
             let unmeasured_bytes = self.quotas.table.lock().sum_unmeasured_bytes(quota.subject);
@@ -124,7 +156,7 @@ impl Leader {
             self.measure_files(files)
         };
         measure_open_files().await?;
-        let mut has_waited = false;
+        let (mut has_waited, mut held_files) = (false, Vec::new());
         loop {
             let is_replaced_file_open = replaced_file.is_some_and(|file| !self.is_closed(file));
             self.discharge_closed_orphans(subjects.clone()).await?;
@@ -134,34 +166,26 @@ impl Leader {
             };
             let replaced_bytes = self.read_applied_rows(get_replaced_bytes).await?;
             let freed_bytes = if is_replaced_file_open { 0 } else { replaced_bytes };
+            let pending_frees = self.count_pending_frees(&quotas, held_files.clone()).await?;
+            let is_replaced_file_held = replaced_file.is_some_and(|file| held_files.contains(&file));
+            let closable_bytes = if is_replaced_file_held { freed_bytes } else { replaced_bytes };
             let depends_on_closes = quotas.iter().any(|quota| exceeds_limit(quota, freed_bytes, bytes))
-                && !quotas.iter().any(|quota| {
-                    exceeds_limit(quota, quota.usage.unlinked_bytes.saturating_add(replaced_bytes), bytes)
+                && !quotas.iter().zip(pending_frees).any(|(quota, pending_bytes)| {
+                    exceeds_limit(quota, pending_bytes.saturating_add(closable_bytes), bytes)
                 });
-            if !depends_on_closes || !self.may_wait_for_closes(&subjects, deadline) {
+            if !depends_on_closes || self.runtime.get_boot_time() >= deadline {
                 break;
             }
             if !std::mem::replace(&mut has_waited, true) {
                 // Under a lease, a client keeps a file open after its close.
                 self.wait_for_recalls(replaced_file.as_slice(), None).await;
             }
-            self.runtime.sleep(CLOSE_POLL_INTERVAL).await;
+            held_files = self.list_held_files(subjects.clone(), replaced_file).await?;
         }
         if has_waited {
             measure_open_files().await?;
         }
         Ok(())
-    }
-
-    /// A timeout suspends the waits of `subjects` for as long. Otherwise they would add up, because the kernel
-    /// serializes a mount's renames.
-    fn may_wait_for_closes(&self, subjects: &[QuotaSubject], deadline: BootTime) -> bool {
-        let (mut timeout_times, now) = (self.quotas.close_timeout_times.lock(), self.runtime.get_boot_time());
-        timeout_times.retain(|_, time| now - *time < CLOSE_REPORT_TIMEOUT);
-        if now >= deadline {
-            timeout_times.extend(subjects.iter().map(|&subject| (subject, now)));
-        }
-        !subjects.iter().any(|subject| timeout_times.contains_key(subject))
     }
 
     /// Returns the command for `request`, once the limits of the destination apply to recent writes and closes too.

@@ -1,6 +1,6 @@
 //! Sets and reports quotas, and decides whether a client may write.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -26,8 +26,6 @@ pub(super) struct Quotas {
     pub limits_changed: Notify,
     pub unsampled_subjects: Mutex<BTreeSet<QuotaSubject>>,
     pub samples_requested: Notify,
-    /// When a wait for the close of a subject's files last timed out.
-    pub close_timeout_times: Mutex<BTreeMap<QuotaSubject, BootTime>>,
 }
 
 impl Quotas {
@@ -40,7 +38,6 @@ impl Quotas {
             limits_changed: Notify::new(),
             unsampled_subjects: Mutex::default(),
             samples_requested: Notify::new(),
-            close_timeout_times: Mutex::default(),
         }
     }
 
@@ -127,6 +124,7 @@ impl Leader {
             self.quotas.table.lock().end_allowances(file, |holder, _| holder == session);
         }
         let (deadline, mut has_measured_all) = (self.runtime.get_boot_time() + MAX_WAIT, false);
+        let mut held_files: Option<Vec<FileId>> = None;
         loop {
             // A measurement moves bytes from the table to the rows, so rows from before its end would omit them.
             let version = self.quotas.table.lock().measured_file_count;
@@ -156,17 +154,22 @@ impl Leader {
             };
             if is_exceeded && has_measured_all {
                 // The written file stays open, even if it is unlinked.
-                let own_usage =
-                    self.read_applied_rows(move |view| Ok(quota::get_file_usage(view, file)?)).await?;
-                if quotas.iter().any(|quota| {
-                    let freed_bytes = quota.usage.unlinked_bytes.saturating_sub(own_usage.unlinked_bytes);
-                    exceeds_limit(quota, freed_bytes, write_bytes)
-                }) {
+                let mut open_files = held_files.clone().unwrap_or_default();
+                open_files.extend((!open_files.contains(&file)).then_some(file));
+                let freed_bytes = self.count_pending_frees(&quotas, open_files).await?;
+                if quotas
+                    .iter()
+                    .zip(freed_bytes)
+                    .any(|(quota, freed_bytes)| exceeds_limit(quota, freed_bytes, write_bytes))
+                {
                     return Ok(QuotaDecision::Exceeded);
-                } else if self.discharge_closed_orphans(subjects).await? {
+                } else if self.discharge_closed_orphans(subjects.clone()).await? {
                     continue;
+                } else if held_files.is_some() {
+                    return Ok(QuotaDecision::AwaitingDeletion);
                 }
-                return Ok(QuotaDecision::AwaitingDeletion);
+                held_files = Some(self.list_held_files(subjects, None).await?);
+                continue;
             } else if !is_exceeded && self.runtime.get_boot_time() >= deadline {
                 if request.may_overwrite {
                     return Ok(QuotaDecision::AwaitingMeasurement);

@@ -8,20 +8,24 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use stripefs_layout::{BootTime, FileId};
 use stripefs_protocol::metadata::{
     Attributes, FileError, FileKind, LeasedFile, LeasedFiles, MetadataError, Name,
 };
-use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
+use stripefs_protocol::timing::{SESSION_POLL_INTERVAL, UNREACHABLE_TIMEOUT};
+use stripefs_runtime::Runtime;
 
 use super::Leader;
 use crate::failure::{Failure, Result};
 use crate::namespace;
+use crate::session::SessionTable;
 
 /// How long a removed file is kept. A single failure delays the request after a lookup by less.
 const RETENTION_DURATION: Duration = UNREACHABLE_TIMEOUT;
 /// How long after a stale handle its call may still be resolving the path again.
 const RETRY_WINDOW: Duration = Duration::from_secs(30);
+const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A directory, symbolic link or special file, as it was before a rename replaced it.
 #[derive(Clone)]
@@ -57,6 +61,26 @@ pub(super) struct RemovedFiles {
 
 pub(super) fn is_stale<T>(result: &Result<T>) -> bool {
     matches!(result, Err(Failure::Refused(MetadataError::File(FileError::StaleHandle))))
+}
+
+/// Makes the clients that hold `files` report their closes, and returns the files that stay open. Returns none if a
+/// client that is not silent yet takes longer than a renewal.
+pub(super) async fn confirm_open_files(
+    table: &Mutex<SessionTable>,
+    runtime: &Runtime,
+    mut files: Vec<FileId>,
+) -> Vec<FileId> {
+    let deadline = runtime.get_boot_time() + SESSION_POLL_INTERVAL;
+    let requests = table.lock().request_renewals(&files);
+    while !table.lock().have_renewed(&requests) {
+        if runtime.get_boot_time() >= deadline {
+            return Vec::new();
+        }
+        runtime.sleep(REPORT_POLL_INTERVAL).await;
+    }
+    let table = table.lock();
+    files.retain(|&file| table.locks.is_locked(file));
+    files
 }
 
 impl Leader {

@@ -166,6 +166,11 @@ impl LayoutLockIndex {
         (active_count <= limit).then(|| sessions.take(active_count).collect())
     }
 
+    pub(super) fn list_sessions(&self, file: FileId) -> impl Iterator<Item = SessionId> {
+        let holders = self.files.get(&file).into_iter().flat_map(|state| state.locks.keys());
+        holders.filter_map(|holder| if let Holder::Session(session) = holder { Some(*session) } else { None })
+    }
+
     /// Includes idle writers and grants in progress.
     pub(super) fn list_writable_holders(&self, file: FileId) -> impl Iterator<Item = Holder> {
         let locks = self.files.get(&file).into_iter().flat_map(|state| &state.locks);

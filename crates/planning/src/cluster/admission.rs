@@ -22,9 +22,11 @@ pub enum HeadroomUse {
 }
 
 impl ClusterMap {
-    pub(super) fn sum_by_pool(&self, reservations: &Reservations) -> BTreeMap<Option<String>, Reservation> {
+    pub fn sum_by_pool(&self, reservations: &Reservations) -> BTreeMap<Option<String>, Reservation> {
         let mut sums = BTreeMap::<_, Reservation>::new();
-        for (target, part) in reservations.list_reservations() {
+        for (target, part) in
+            reservations.list_reservations().filter(|(target, _)| self.targets.contains_key(target))
+        {
             let sum = sums.entry(self.get_server(target).record.pool.clone()).or_default();
             sum.unwritten_bytes = sum.unwritten_bytes.saturating_add(part.unwritten_bytes);
             sum.releasable_bytes = sum.releasable_bytes.saturating_add(part.releasable_bytes);

@@ -5,6 +5,7 @@
 
 mod admission;
 mod outages;
+mod pending_frees;
 mod pools;
 mod probes;
 mod slow_targets;
@@ -128,6 +129,7 @@ pub struct ClusterMap {
     pub ring: Vec<TargetId>,
     /// The sum of all files' reservations.
     pub reservations: Reservations,
+    pending_frees: BTreeMap<TargetId, pending_frees::PendingFrees>,
     pub busy_targets: BusyTargets,
     /// As of the last tick.
     pub pools: BTreeMap<Option<String>, Pool>,

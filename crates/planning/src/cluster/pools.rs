@@ -5,16 +5,13 @@ use std::collections::BTreeMap;
 use stripefs_controller_state::record::rebalance::scale_bytes;
 use stripefs_layout::TargetId;
 use stripefs_protocol::metadata::ServerState;
-use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
-use super::{ClusterMap, TICK_INTERVAL};
+use super::ClusterMap;
 use crate::capacity::{PoolCoding, RebuildCodes};
 use crate::space::{PoolMember, PoolSpace, Reservations, TargetSpace};
 
-/// Two heartbeats, after which the reported usage reflects a swap or a deletion.
+/// Two heartbeats, after which the reported usage reflects a copy.
 pub const USAGE_DELAY_TICKS: u64 = 6;
-/// How long after an unlink the file's deletion is expected. It follows the renewal that reports the last close.
-const UNLINK_DELAY_TICKS: u64 = (3 * SESSION_POLL_INTERVAL.as_millis() / TICK_INTERVAL.as_millis()) as u64;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pool {
@@ -24,8 +21,8 @@ pub struct Pool {
     codes: Option<RebuildCodes>,
     /// The tick since which the pool has been at its limit.
     limit_tick: Option<u64>,
-    last_deletion_tick: Option<u64>,
-    last_unlink_tick: Option<u64>,
+    /// Deleted, or about to be, but still part of the reported usage.
+    pub(super) pending_free_bytes: u64,
     /// What copies have written in each of the last ticks. It is no longer reserved, and may not be reported yet.
     copied_bytes: [u64; USAGE_DELAY_TICKS as usize],
 }
@@ -104,6 +101,7 @@ impl ClusterMap {
         let pools = members.into_iter().map(update_pool).collect();
         self.pool_targets = pool_targets.into_iter().map(|(name, targets)| (name.clone(), targets)).collect();
         self.pools = pools;
+        self.sum_pending_frees();
         self.update_spreads();
         self.update_pool_codes();
     }
@@ -129,25 +127,6 @@ impl ClusterMap {
         self.targets[&target].evacuation_count = count;
     }
 
-    pub fn record_deletion(&mut self, target: TargetId) {
-        let server = &self.servers[&self.targets[&target].record.server];
-        if let Some(pool) = self.pools.get_mut(&server.record.pool) {
-            pool.last_deletion_tick = Some(self.tick);
-        }
-    }
-
-    /// A file with data on `targets` has lost its last name. An unlink does not extend the interval of an earlier one, and
-    /// an equal pause follows each interval. Otherwise the waits of queued writes would add up.
-    pub fn record_unlink(&mut self, targets: impl IntoIterator<Item = TargetId>) {
-        for target in targets.into_iter().filter_map(|target| self.targets.get(&target)) {
-            if let Some(pool) = self.pools.get_mut(&self.servers[&target.record.server].record.pool)
-                && pool.last_unlink_tick.is_none_or(|tick| self.tick - tick >= 2 * UNLINK_DELAY_TICKS)
-            {
-                pool.last_unlink_tick = Some(self.tick);
-            }
-        }
-    }
-
     /// Replaces one file's part of the reservations.
     pub fn replace_reservations(&mut self, previous: &Reservations, current: &Reservations) {
         self.reservations.remove_reservations(previous);
@@ -164,10 +143,9 @@ impl ClusterMap {
             );
         }
         // A replica stops being releasable when it is retired, and the reported usage still includes it then.
-        for target in previous.list_releasing_targets() {
-            if current.get_reservation(target).releasable_bytes == 0 {
-                self.record_deletion(target);
-            }
+        for (target, old) in previous.list_reservations() {
+            let new = current.get_reservation(target);
+            self.add_retired_bytes(target, old.releasable_bytes.saturating_sub(new.releasable_bytes));
         }
     }
 
@@ -193,19 +171,9 @@ impl ClusterMap {
         self.get_server(first).record.pool == self.get_server(second).record.pool
     }
 
-    /// Returns whether the reported usage of `pool` may still include deleted replicas.
-    pub fn has_recent_deletion(&self, pool: &Pool) -> bool {
-        pool.last_deletion_tick.is_some_and(|tick| self.tick - tick < USAGE_DELAY_TICKS)
-    }
-
-    /// Returns whether `pool` may have an unlinked file whose deletion is about to begin.
-    pub fn has_recent_unlink(&self, pool: &Pool) -> bool {
-        pool.last_unlink_tick.is_some_and(|tick| self.tick - tick < UNLINK_DELAY_TICKS)
-    }
-
     /// Returns whether the target's pool is at its limit, and outdated usage cannot be the cause.
     pub fn is_pool_full(&self, target: TargetId) -> bool {
-        self.stays_at_limit(target) && !self.has_recent_deletion(&self.get_pool(target))
+        self.stays_at_limit(target) && !self.get_pool(target).expects_space(0)
     }
 
     /// Returns whether the target's pool is at its limit, and has been for two heartbeats.
@@ -224,7 +192,7 @@ impl ClusterMap {
         // A reservation can be newer than the pool's sums.
         pool.space.releasable_bytes > 0
             || pool.get_unreported_bytes() > 0
-            || self.has_recent_deletion(&pool)
+            || pool.expects_space(0)
             || self.reservations.get_reservation(target).unwritten_bytes > 0
     }
 }

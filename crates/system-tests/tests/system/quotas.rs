@@ -75,11 +75,46 @@ async fn a_write_back_waits_once_for_a_close() {
     let runs = Vec::from_iter((0..100).map(|index| 2 * index..2 * index + 1));
     let write_back =
         |seconds| file.write_back(0, create_data(2, UNIT), runs.clone(), None, Duration::from_secs(seconds));
-    for (elapsed_seconds, expected_seconds) in [(0, 4), (3, 1), (5, 0)] {
+    // The close is expected for 2 s after the unlink. The timeout of the first write-back has ended before that.
+    for (elapsed_seconds, expected_seconds) in [(5, 0), (0, 1), (0, 0), (0, 0)] {
         let start_time = Instant::now();
         assert!(matches!(write_back(elapsed_seconds).await, Err(Error::File(FileError::QuotaExceeded))));
         assert_eq!(start_time.elapsed().as_secs(), expected_seconds);
     }
     orphan.close().await.unwrap();
     write_back(0).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_call_succeeds_just_after_the_close_on_any_client() {
+    for (is_rename, is_same_client) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (cluster, client) = start_limited_cluster().await;
+        let (other_client, _) = cluster.start_mount();
+        create_file(&client, "/new", 1).await.close().await.unwrap();
+        let file = create_file(&client, "/tree/file", 0).await;
+        let orphan = create_orphan(if is_same_client { &client } else { &other_client }, 16).await;
+        sleep_seconds(10).await;
+        let add_data = async || match is_rename {
+            true => client.rename_path(ROOT, "/new", "/tree/new", RenameMode::Replace).await,
+            false => file.write_at(0, create_data(1, UNIT)).await,
+        };
+        assert_eq!(add_data().await, Err(FileError::QuotaExceeded.into()));
+        orphan.close().await.unwrap();
+        assert_eq!(add_data().await, Ok(()), "is_rename={is_rename}, is_same_client={is_same_client}");
+    }
+}
+
+/// The kernel writes back the pages of a file with an `F_SETLEASE` lease one at a time.
+#[tokio::test(start_paused = true)]
+async fn consecutive_refusals_beside_an_open_orphan_share_one_wait() {
+    let (_cluster, client) = start_limited_cluster().await;
+    let (_orphan, file) = (create_orphan(&client, 16).await, create_file(&client, "/tree/file", 0).await);
+    let start_time = Instant::now();
+    for index in 0..8 {
+        assert_eq!(
+            file.write_at(index * UNIT, create_data(1, UNIT)).await,
+            Err(FileError::QuotaExceeded.into())
+        );
+    }
+    assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
 }

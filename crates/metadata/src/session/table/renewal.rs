@@ -8,7 +8,7 @@ use stripefs_protocol::metadata::{
     FileError, LayoutLock, LayoutLockUpdate, MetadataError, RenewSession, Renewal, RenewalId,
 };
 
-use super::{Session, SessionTable, get_live_session};
+use super::{MIN_RECORDED_SILENCE, Session, SessionTable, get_live_session};
 use crate::limits::MAX_LAYOUT_LOCK_COUNT;
 use crate::session::layout_locks::Holder;
 
@@ -173,6 +173,27 @@ impl SessionTable {
         writers
             .iter()
             .all(|id| self.sessions.get_mut(id).is_some_and(|session| session.request_update(file).is_ok()))
+    }
+
+    /// Answers the renewals of the sessions that hold `files` at once. Returns each session with the number of that answer.
+    pub fn request_renewals(&mut self, files: &[FileId]) -> Vec<(SessionId, u64)> {
+        let ids = BTreeSet::from_iter(files.iter().flat_map(|&file| self.locks.list_sessions(file)));
+        let request_renewal = |id| {
+            let session = self.sessions.get_mut(&id)?;
+            session.notify_client();
+            Some((id, session.answered_number + 1))
+        };
+        ids.into_iter().filter_map(request_renewal).collect()
+    }
+
+    /// Returns whether each session of `requests` has reported the closes that preceded them, or is silent.
+    pub fn have_renewed(&self, requests: &[(SessionId, u64)]) -> bool {
+        requests.iter().all(|(id, number)| {
+            let session = self.sessions.get(id);
+            session.is_none_or(|session| {
+                session.acknowledged_number >= *number || session.silence >= MIN_RECORDED_SILENCE
+            })
+        })
     }
 
     /// Returns whether a client other than `client` may have a capability to write `file`.

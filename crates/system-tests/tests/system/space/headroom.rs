@@ -205,7 +205,7 @@ async fn writes_to_the_holes_of_a_restriped_file_end_at_the_headroom() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_overwrite_of_a_released_file_succeeds_in_a_full_pool() {
+async fn the_first_write_to_a_released_file_needs_the_space_of_its_restore() {
     let setup = Setup::start([16; 4]).await;
     let id = setup.write_files(1, 4, 4 * MIB).await[0];
     for action in [ArchiveAction::Archive, ArchiveAction::Release] {
@@ -213,9 +213,18 @@ async fn an_overwrite_of_a_released_file_succeeds_in_a_full_pool() {
         assert_eq!(setup.wait_for_migration(job).await, MigrationPhase::Finished);
     }
     sleep_seconds(30).await;
-    write_until_full(&*setup.create_file("filler", 4, &[]).await).await;
+    let filler = setup.create_file("filler", 4, &[]).await;
+    write_until_full(&filler).await;
+    filler.close().await.expect_err("a close reports the refused write");
     sleep_seconds(5).await;
-    write_records(&setup.client.open_file(ROOT, id, 6).await.unwrap(), RECORD_BYTES).await.unwrap();
+    let stored_bytes = setup.list_stored_bytes();
+    let file = setup.client.open_file(ROOT, id, 6).await.unwrap();
+    assert_eq!(write_records(&file, 4 * MIB).await, Err(FileError::NoSpace.into()));
+    assert_eq!(setup.list_stored_bytes(), stored_bytes, "the write has taken headroom");
+    assert_records(&file, 4 * MIB).await;
+    setup.client.unlink_file(ROOT, FileId::ROOT, b"filler").await.unwrap();
+    write_records(&file, 4 * MIB).await.unwrap();
+    assert_records(&file, 4 * MIB).await;
 }
 
 #[tokio::test(start_paused = true)]

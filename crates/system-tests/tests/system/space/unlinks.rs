@@ -66,9 +66,7 @@ async fn unlinks_of_files_that_stay_open_delay_enospc_only_until_its_timeout() {
     }
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the write has not waited for the deletion")]
 async fn a_write_waits_for_the_second_of_two_unlinks() {
     let setup = Setup::start([16; 4]).await;
     let [old, new] = fill_pool(&setup, false).await;
@@ -80,12 +78,10 @@ async fn a_write_waits_for_the_second_of_two_unlinks() {
         old.close().await
     };
     let (result, _) = tokio::join!(write_records(&new, 4 * MIB), close);
-    assert_ne!(result, Err(FileError::NoSpace.into()), "the write has not waited for the deletion");
+    assert_eq!(result, Ok(()), "the write has not waited for the deletion");
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the waits for deletions have added up")]
 async fn frequent_deletions_delay_consecutive_refusals_only_once() {
     let setup = Setup::start([16; 4]).await;
     let names = Vec::from_iter((0..50).map(|index| format!("file-{index}")));
@@ -104,4 +100,17 @@ async fn frequent_deletions_delay_consecutive_refusals_only_once() {
     let refusals = async { measure_refusal(&new).await + measure_refusal(&new).await };
     let ((), duration) = tokio::join!(unlink_files, refusals);
     assert!(duration < Duration::from_secs(5), "the waits for deletions have added up to {duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unlinked_file_delays_enospc_only_once_it_is_closed() {
+    for has_objects in [false, true] {
+        let setup = Setup::start([16; 4]).await;
+        let [old, new] = fill_pool(&setup, has_objects).await;
+        setup.client.unlink_file(ROOT, FileId::ROOT, b"old").await.unwrap();
+        sleep_seconds(60).await;
+        assert!(measure_refusal(&new).await < Duration::from_secs(1), "has_objects={has_objects}");
+        old.close().await.expect_err("a close reports the refused write");
+        assert_eq!(write_records(&new, 4 * MIB).await, Ok(()), "has_objects={has_objects}");
+    }
 }

@@ -1,0 +1,78 @@
+//! The bytes that targets still report although nothing needs them, so that a write waits only if they make room for it.
+
+use std::collections::VecDeque;
+
+use stripefs_layout::TargetId;
+
+use super::{ClusterMap, Pool};
+
+/// The first heartbeat after a deletion may have been sent before it, the second has the new usage, and the reply to the
+/// third has the new budgets.
+const REPORT_HEARTBEAT_COUNT: u64 = 3;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct PendingFrees {
+    /// In replicas that no record references, and that the target has yet to delete.
+    retired_bytes: u64,
+    /// The bytes of each deletion, with the server's heartbeat count at which its usage omits them.
+    unreported: VecDeque<(u64, u64)>,
+}
+
+impl Pool {
+    /// Returns whether the pool takes more data once its pending frees, and `further_bytes`, are free.
+    pub fn expects_space(&self, further_bytes: u64) -> bool {
+        self.pending_free_bytes.saturating_add(further_bytes) >= self.space.get_deficit_bytes()
+    }
+}
+
+impl ClusterMap {
+    /// Call after the commit that retires replicas with `bytes` on `target`.
+    pub fn add_retired_bytes(&mut self, target: TargetId, bytes: u64) {
+        if !self.targets.contains_key(&target) {
+            return;
+        }
+        let frees = self.pending_frees.entry(target).or_default();
+        frees.retired_bytes = frees.retired_bytes.saturating_add(bytes);
+        let server = &self.servers[&self.targets[&target].record.server];
+        if let Some(pool) = self.pools.get_mut(&server.record.pool) {
+            pool.pending_free_bytes = pool.pending_free_bytes.saturating_add(bytes);
+        }
+    }
+
+    pub fn get_retired_bytes(&self, target: TargetId) -> u64 {
+        self.pending_frees.get(&target).map_or(0, |frees| frees.retired_bytes)
+    }
+
+    /// `bytes` is the result of [`Self::get_retired_bytes`] from before the deletion listed its replicas.
+    pub fn record_deletion(&mut self, target: TargetId, bytes: u64) {
+        let report_count = self.get_server(target).heartbeat_count + REPORT_HEARTBEAT_COUNT;
+        if let Some(frees) = self.pending_frees.get_mut(&target) {
+            frees.retired_bytes = frees.retired_bytes.saturating_sub(bytes);
+            frees.unreported.push_back((bytes, report_count));
+        }
+    }
+
+    /// Follows each update of the pools. An unreachable target frees nothing.
+    pub(super) fn sum_pending_frees(&mut self) {
+        self.pools.values_mut().for_each(|pool| pool.pending_free_bytes = 0);
+        for (target, mut frees) in std::mem::take(&mut self.pending_frees) {
+            let Some(server) = self.targets.get(&target).map(|target| &self.servers[&target.record.server])
+            else {
+                continue;
+            };
+            let is_reachable = self.is_reachable(target);
+            frees
+                .unreported
+                .retain(|&(_, report_count)| is_reachable && server.heartbeat_count < report_count);
+            let bytes = frees
+                .unreported
+                .iter()
+                .map(|&(bytes, _)| bytes)
+                .fold(frees.retired_bytes, u64::saturating_add);
+            if let Some(pool) = self.pools.get_mut(&server.record.pool).filter(|_| is_reachable) {
+                pool.pending_free_bytes = pool.pending_free_bytes.saturating_add(bytes);
+            }
+            self.pending_frees.extend((bytes > 0).then_some((target, frees)));
+        }
+    }
+}

@@ -1,0 +1,36 @@
+# Pending frees are counted in bytes
+
+**Decision.** A call that lacks space or quota waits only if the bytes that are about to be freed cover its deficit. The leader keeps
+that account in memory, and asks clients for their closes instead of waiting for them.
+
+## Problem
+
+The leader knew that something had been deleted recently, but not how much. Three intervals stood in for the size: 0.6 s after a replica's
+deletion, 3 s after an unlink with a pause until 6 s, and 3 s without waits after a rename's timeout. Each was too long for small files,
+which stalled writes, and too short for large ones, which gave a false `ENOSPC` or `EDQUOT`.
+
+## Design
+
+| Stage | Its bytes come from | It ends |
+|---|---|---|
+| Unlinked file | The record, or for an unsealed file its objects. They are read only for a refusal or the deletion. | At the deletion |
+| Retired replicas | That figure, or a copy's releasable reservation | When the target has deleted them |
+| Deleted replicas | The same | After three heartbeats of that server |
+
+An open, unlinked file counts unless the leader has confirmed that it stays open. For that it answers the holders' renewals at once.
+The renewal that acknowledges such an answer was built after the question, so it has every earlier close.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A size in each orphan and retired replica | Not built. It changes two stored formats, and an unsealed file has no size to store. The account in memory also works before an upgrade is finalized. |
+| Requests carry their client's unreported closes | Not built. It needs new requests, and misses the closes of other clients. The confirmation works with old mounts too. |
+| An open, unlinked file always counts | What quotas did. Each refusal beside a temporary file took 4 s: 12.2 s for an unlock with three dirty pages, against 2.3 s now. |
+| It never counts | Not built. A write that runs while a program unlinks and then closes a file would fail, which two tests forbid. |
+
+## What remains of time
+
+- An open file counts for 2 s after its own unlink. That interval belongs to the file, so it neither hides another unlink nor grows with them.
+- A confirmation begins after 0.1 s, because the kernel sends `RELEASE` after `close` has returned.
+- A new leader does not know the size of the replicas that its predecessor has retired, and a `mirror split` adds no bytes to the account. A write just after either can get `ENOSPC` early.
