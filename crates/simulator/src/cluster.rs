@@ -77,6 +77,7 @@ pub(crate) struct Cluster {
     client_processes: Mutex<Vec<Arc<Process>>>,
     pub defect: Option<Defect>,
     pub is_overloaded: bool,
+    starts_unfinalized: bool,
 }
 
 impl Cluster {
@@ -103,6 +104,7 @@ impl Cluster {
             metadata_count,
             storage_count,
             max_lost_disk_count,
+            starts_unfinalized: random.draw_bool(0.25),
             lost_disk_count: 0.into(),
             is_metadata_old: false.into(),
             hidden_disk_count: 0.into(),
@@ -220,6 +222,7 @@ impl Cluster {
         let options = MetadataOptions {
             controller: self.controller_options.clone(),
             lease_defect,
+            starts_unfinalized: self.starts_unfinalized,
             ..MetadataOptions::default()
         };
         let transport = self.network.create_transport(host, &process);

@@ -11,6 +11,7 @@
 //! | `workload`, `administration`, `coding` | What clients and administrators do |
 //! | `faults`, `old_state` | What goes wrong |
 //! | `space` | Disks that fill up |
+//! | `upgrade` | The finalization of an upgrade |
 //! | `scenario` | The phases of a run |
 //! | `history`, `checks` | What clients saw, and whether it is allowed |
 
@@ -29,6 +30,7 @@ mod platform;
 mod report;
 mod scenario;
 mod space;
+mod upgrade;
 mod workload;
 
 use std::ops::{ControlFlow, Range};

@@ -88,6 +88,8 @@ impl Scenario {
             let recovery = self.check_recovery(&mut administrator).await;
             self.check_histories()?;
             recovery?;
+            let finalization = self.cluster.finalize_upgrade(&self.client, Duration::ZERO, || true);
+            self.cluster.require_progress("the finalization", PROGRESS_TIMEOUT, finalization).await??;
         }
 
         if random.draw_bool(0.2) || self.options.fills_cluster {
@@ -180,6 +182,10 @@ impl Scenario {
             }
             Ok(())
         };
+        let is_running = || !workload.is_stopping.load(Relaxed);
+        let finalization =
+            cluster.finalize_upgrade(&self.client, random.draw_duration(1000.0..40_000.0), is_running);
+        let limits = futures::future::try_join(limits, finalization);
         let round =
             futures::future::try_join5(faults, administrator.run_commands(), changes, evictions, limits);
         cluster.require_progress("the administrator's commands", 3 * PROGRESS_TIMEOUT, round).await?.map(drop)

@@ -27,6 +27,8 @@ fn the_fixed_seeds_keep_every_guarantee() {
         "command Convert",
         "degraded codeword after lost disks: 2",
         "space Repack",
+        "upgrade Blocked",
+        "upgrade Finalized",
         "expected error in Write",
     ] {
         assert!(event_kinds.contains(kind), "no seed had the event {kind:?}");

@@ -34,4 +34,5 @@ mod shard_syncs;
 mod slow_disks;
 mod space;
 mod status;
+mod upgrade;
 mod worker;

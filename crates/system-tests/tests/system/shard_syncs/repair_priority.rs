@@ -205,7 +205,8 @@ async fn a_move_back_to_a_lost_server_does_not_hold_up_a_repack() {
         drop([0, 6].map(|index| setup.disconnect_server(index)));
         setup.client.get_administration().call(CancelMigration { id }).await.unwrap();
         sleep_seconds(5).await;
-        assert!(matches!(setup.get_report(id).await.phase, MigrationPhase::Reverting { .. }));
+        let report = setup.get_report(id).await;
+        assert!(matches!(report.phase, MigrationPhase::Reverting { .. }), "{report:?}");
         if is_removed {
             setup.set_state([0, 6], ServerState::Removed).await;
         }
