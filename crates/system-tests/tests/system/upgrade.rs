@@ -15,6 +15,10 @@ async fn start_unfinalized() -> (Cluster, Administration) {
     (cluster, administration)
 }
 
+fn get_link(cluster: &Cluster) -> std::sync::Arc<dyn Transport> {
+    cluster.create_link(Role::Server, METADATA_HOST)
+}
+
 async fn join_as_previous_release(
     cluster: &Cluster,
     incarnation: u64,
@@ -36,8 +40,7 @@ async fn join_as_previous_release(
         final_counters: Vec::new(),
         has_pending_targets: false,
     };
-    let link: std::sync::Arc<dyn Transport> = cluster.create_link(Role::Server, 50);
-    link.call(get_address(METADATA_HOST), Lane::Control, request).await
+    get_link(cluster).call(get_address(METADATA_HOST), Lane::Control, request).await
 }
 
 fn list_blocking_names(status: &UpgradeStatus) -> Vec<&str> {
@@ -47,9 +50,8 @@ fn list_blocking_names(status: &UpgradeStatus) -> Vec<&str> {
 #[tokio::test(start_paused = true)]
 async fn a_server_that_went_back_blocks_the_finalization_and_is_refused_after_it() {
     let (cluster, administration) = start_unfinalized().await;
-    let link: std::sync::Arc<dyn Transport> = cluster.create_link(Role::Server, 50);
     let report = ReportServerVersion { incarnation: 1, version: ClusterVersion::CURRENT };
-    link.call(get_address(METADATA_HOST), Lane::Control, report).await.unwrap();
+    get_link(&cluster).call(get_address(METADATA_HOST), Lane::Control, report).await.unwrap();
     let upgraded = join_as_previous_release(&cluster, 1, Epoch(0)).await.unwrap();
     assert_eq!(list_blocking_names(&administration.call(GetUpgradeStatus).await.unwrap()), [""; 0]);
 

@@ -202,7 +202,10 @@ async fn a_move_back_to_a_lost_server_does_not_hold_up_a_repack() {
         let file = setup.seal_file(setup.create_file(0..6).await).await;
         let id = setup.start_migration(&file, create_placement(1..7), LOW_BANDWIDTH_LIMIT).await;
         sleep_seconds(2).await;
-        drop([0, 6].map(|index| setup.disconnect_server(index)));
+        // If the origin were found down first, the shard would return to the destination and end the migration.
+        drop(setup.disconnect_server(6));
+        wait_until("the destination is down", async || !setup.get_status().await.servers[6].is_up).await;
+        drop(setup.disconnect_server(0));
         setup.client.get_administration().call(CancelMigration { id }).await.unwrap();
         sleep_seconds(5).await;
         let report = setup.get_report(id).await;
