@@ -135,8 +135,8 @@ impl Leader {
         for (id, record) in records.into_iter().filter(|(_, record)| record.state != ServerState::Removed) {
             let reported =
                 record.incarnations.last().and_then(|incarnation| reports.get(incarnation)).copied();
-            // A server stops reporting when the cluster has reached its version.
-            let version = reported.or(up_servers.contains(&id).then_some(cluster_version));
+            // A server stops reporting when the cluster has reached its version. One that is down may be going back.
+            let version = up_servers.contains(&id).then(|| reported.unwrap_or(cluster_version));
             nodes.push(NodeVersion { server_name: Some(record.name), address: record.address, version });
         }
         Ok(nodes)

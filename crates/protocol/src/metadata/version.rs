@@ -63,7 +63,7 @@ pub struct NodeVersion {
     /// `None` for a metadata replica.
     pub server_name: Option<String>,
     pub address: SocketAddr,
-    /// `None` if the node is down, and the leader does not know what it will start with.
+    /// `None` if the node is down.
     pub version: Option<ClusterVersion>,
 }
 

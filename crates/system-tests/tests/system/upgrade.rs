@@ -50,6 +50,8 @@ fn list_blocking_names(status: &UpgradeStatus) -> Vec<&str> {
 #[tokio::test(start_paused = true)]
 async fn a_server_that_went_back_blocks_the_finalization_and_is_refused_after_it() {
     let (cluster, administration) = start_unfinalized().await;
+    // After this, the leader answers at once, and the server without heartbeats is still up.
+    administration.call(GetUpgradeStatus).await.unwrap();
     let report = ReportServerVersion { incarnation: 1, version: ClusterVersion::CURRENT };
     get_link(&cluster).call(get_address(METADATA_HOST), Lane::Control, report).await.unwrap();
     let upgraded = join_as_previous_release(&cluster, 1, Epoch(0)).await.unwrap();

@@ -68,11 +68,8 @@ fn describe_next_step(status: Option<&UpgradeStatus>) -> Option<String> {
     };
     let mut steps = BTreeMap::<_, Vec<_>>::new();
     for node in status.nodes.iter().filter(|node| node.version < Some(status.leader_version)) {
-        if node.version.is_some() {
-            steps.entry("upgrade").or_default().push(format_node(node));
-        } else if !status.is_finalized() {
-            steps.entry("start with this release, or remove:").or_default().push(format_node(node));
-        }
+        let step = if node.version.is_some() { "upgrade" } else { "start with this release, or remove:" };
+        steps.entry(step).or_default().push(format_node(node));
     }
     if steps.is_empty() && !status.is_finalized() {
         return Some("run `stripefs upgrade finalize`".into());
