@@ -123,6 +123,7 @@ impl Leader {
             let reporting_end = self.start_time + 2 * SERVER_VERSION_REPORT_INTERVAL;
             self.runtime.sleep(reporting_end - self.runtime.get_boot_time()).await;
         }
+        self.controller.wait_for_discovery().await;
         let controller = self.controller.clone();
         let (records, statuses) = self
             .read_applied_state(move |view| {

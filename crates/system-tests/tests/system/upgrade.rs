@@ -28,7 +28,8 @@ async fn join_as_previous_release(
         name: "old".into(),
         incarnation,
         previous_registration,
-        address: get_address(50),
+        // The leader checks that the port answers.
+        address: get_address(1),
         failure_domain: "old".into(),
         pool: None,
         disks: vec![(DiskIdentity { disk: 50, durable_counter: 0 }, TargetUsage::default())],
@@ -40,7 +41,19 @@ async fn join_as_previous_release(
         final_counters: Vec::new(),
         has_pending_targets: false,
     };
-    get_link(cluster).call(get_address(METADATA_HOST), Lane::Control, request).await
+    let registration = get_link(cluster).call(get_address(METADATA_HOST), Lane::Control, request).await?;
+    let heartbeat = Heartbeat {
+        server: registration.server,
+        registration: registration.epoch,
+        targets: Vec::new(),
+        node_speed: Speed::default(),
+        round_trip: Default::default(),
+        leader_delay: LeaderDelay::Rare,
+        tier_revision: 0,
+        evidence: MetadataEvidence::default(),
+    };
+    get_link(cluster).call(get_address(METADATA_HOST), Lane::Control, heartbeat).await?;
+    Ok(registration)
 }
 
 fn list_blocking_names(status: &UpgradeStatus) -> Vec<&str> {
@@ -50,7 +63,7 @@ fn list_blocking_names(status: &UpgradeStatus) -> Vec<&str> {
 #[tokio::test(start_paused = true)]
 async fn a_server_that_went_back_blocks_the_finalization_and_is_refused_after_it() {
     let (cluster, administration) = start_unfinalized().await;
-    // After this, the leader answers at once, and the server without heartbeats is still up.
+    // After this, the leader answers at once, and one heartbeat keeps a server up.
     administration.call(GetUpgradeStatus).await.unwrap();
     let report = ReportServerVersion { incarnation: 1, version: ClusterVersion::CURRENT };
     get_link(&cluster).call(get_address(METADATA_HOST), Lane::Control, report).await.unwrap();
@@ -60,6 +73,7 @@ async fn a_server_that_went_back_blocks_the_finalization_and_is_refused_after_it
     let downgraded = join_as_previous_release(&cluster, 2, upgraded.epoch).await.unwrap();
     let status = administration.call(FinalizeUpgrade).await.unwrap();
     assert_eq!(list_blocking_names(&status), ["old"]);
+    assert_eq!(status.list_blocking_nodes().next().unwrap().version, Some(ClusterVersion::PREVIOUS));
     assert_eq!(administration.call(GetClusterVersion).await.unwrap(), ClusterVersion::PREVIOUS);
 
     let servers: Vec<ServerId> = vec![downgraded.server];
