@@ -33,6 +33,6 @@ not: version 1 made read-only sets only for sealed files, and its Boolean encode
 
 ## The loss of the lone copy's disk (seed 47882)
 
-This is the cost in the table, and no protocol removes it while such reads are served: a lone backup cannot tell an acknowledged
-entry of its tail from one that its crashed primary never flushed. The simulator's checker permits exactly this. It checks the calls
-up to the loss, and separately all calls but the reads of the lone copy's period.
+This was the cost in the table. It seemed that no protocol could remove it, since a lone backup cannot tell an acknowledged entry of its
+tail from one that its crashed primary never flushed. That guess was wrong: the controller now saves the lone copy's history and tail in the
+metadata before the first read, so they outlive that disk. [The bug's note](bugs/K9_read_write_vanishes.md) has that design.

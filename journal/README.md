@@ -1,0 +1,96 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and the wrong guesses. Its figures are those of its time;
+[the manual](../README.md#documentation) describes the present. [bugs/](bugs) has a note for each bug, with its cause and the fixes that failed.
+
+## Replication and failures
+
+- [Replication and reconfiguration](replication-protocol.md)
+- [The controller](controller.md)
+- [Reads without a spare failure domain](no-spare-domain.md)
+- [A damaged tail entry on a new member](damaged-tail.md)
+- [State that went back in time, or exists twice](old-state.md)
+- [Changes that outlive their caller](late-writes.md)
+- [A planned stop of a storage server](planned-stop.md)
+- [Counting what an outage affects](outage-status.md)
+- [Disk errors](disk-errors.md)
+
+## Migration and background work
+
+- [The migration scheduler](migration-scheduler.md)
+- [Hot files](hot-files.md)
+- [Restripe through backed objects](restripe.md)
+- [Coded fills and repacks](repack.md)
+- [The leader's syncs of shards](shard-syncs.md)
+- [Syncs, frees and verification on the storage server](shard-maintenance.md)
+- [Calls beside frequent truncates and renames](frequent-truncates.md)
+
+## Data path
+
+- [The main job](main-job.md)
+- [Speed of the write path](write-path.md)
+- [Transport](transport.md)
+- [Storage engine](storage-engine.md)
+- [Direct writes](direct-writes.md)
+- [Coded writes](coded-writes.md)
+- [Speed of coded writes and reads](coded-path.md)
+- [When a file gets groups, and how coded data fills a pool](coding-groups.md)
+- [Small records](small-records.md)
+- [Small records on hard disks](hard-disk-reads.md)
+- [Reading fragments from hard disks](shard-reads.md)
+
+## Load and slow nodes
+
+- [Flow control](flow-control.md)
+- [I/O classes](io-classes.md)
+- [One rule for slow targets](slow-targets.md)
+- [Slow and saturated disks](slow-disks.md)
+- [A slow link that drops packets](lossy-links.md)
+- [Coded checkpoints on 62 servers with one core each](one-core-servers.md)
+- [Stalls of 0.1.0](stalls-0.1.0.md)
+
+## Metadata
+
+- [The metadata store](metadata-store.md)
+- [Namespace and sessions](namespace-and-sessions.md)
+- [ESTALE for a name that always exists](replaced-files.md)
+- [Programs with many small files](small-files.md)
+- [Client caching](client-caching.md)
+- [Waits in series](lease-waits.md)
+- [The control plane at 400 servers and 3,000 clients](control-plane-scale.md)
+- [Recovering from the loss of all metadata disks](metadata-recovery.md)
+
+## Space and the archive
+
+- [One account of space](space-account.md)
+- [Pending frees are counted in bytes](pending-frees.md)
+- [Quotas, ACLs and `find`](quotas.md)
+- [Archive, release and restore](archive.md)
+- [Verifying before a release, and restoring fragmented files](release-verification.md)
+
+## The mount
+
+- [The mount](fuse-mount.md)
+- [Replacing a mount's worker](mount-supervisor.md)
+- [The kernel's size and pages](kernel-cache.md)
+- [Calls that end at the kernel's size](kernel-size.md)
+- [Page leases](page-leases.md)
+- [Page reads that wait for the size](parked-reads.md)
+- [A stopped coordinator](stopped-coordinator.md)
+- [Many mounts open one file](many-mounts.md)
+- [Fortran, CDO and NCO](climate-programs.md)
+
+## Formats and operations
+
+- [Formats that later releases can read](formats.md)
+- [Rolling upgrades](rolling-upgrades.md)
+- [Observability](observability.md)
+
+## Testing
+
+- [Simulator](simulator.md)
+- [Simulating coded files](simulating-coded-files.md)
+- [The fault audit](fault-audit.md)
+- [Real applications, the kernel's cache, and fuzzing](applications.md)
+- [Assumptions about libraries and the kernel](assumptions.md)
+- [Runs on 400 storage machines](full-size.md)
