@@ -104,6 +104,13 @@ groups:
         annotations:
           summary: A disk has stopped completing writes.
           action: Check the disk and the server's kernel log.
+      - alert: StripefsScrubOverdue
+        expr: max by (job, code) (stripefs_health_check_failing{code="SCRUB_OVERDUE"}) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: A disk has data that was not verified within server.scrub_period_days.
+          action: "`stripefs status` names the disk. Check it and its load."
       - alert: StripefsServerSlow
         expr: max by (job, code) (stripefs_health_check_failing{code="SERVER_SLOW"}) == 1
         for: 1m

@@ -42,6 +42,8 @@ tests:
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="METADATA_BACKUP_FAILED"}', values: 0x9 1x1 stale}
       - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="ARCHIVE_TIER_UNAVAILABLE"}', values: _x12 1x37 0x9}
       - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="METADATA_BACKUP_FAILED"}', values: _x12 1x37 0x9}
+      - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="SCRUB_OVERDUE"}', values: 0x9 1x1 stale}
+      - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="SCRUB_OVERDUE"}', values: _x12 1x37 0x9}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing", job="a"})
         eval_time: 9m
@@ -78,6 +80,7 @@ tests:
           - {labels: '{alertname="StripefsTargetNearlyFull"}', value: 1}
           - {labels: '{alertname="StripefsDrainBlocked"}', value: 1}
           - {labels: '{alertname="StripefsDataDegraded"}', value: 1}
+          - {labels: '{alertname="StripefsScrubOverdue"}', value: 1}
           - {labels: '{alertname="StripefsArchiveTierUnavailable"}', value: 1}
           - {labels: '{alertname="StripefsMetadataBackupFailed"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing", job="a"})

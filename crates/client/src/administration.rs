@@ -1,13 +1,13 @@
 //! Requests that need an administrator credential.
 
-use stripefs_layout::{ComponentChange, FileId, MigrationId, Placement, StripingChange};
+use stripefs_layout::{ClusterVersion, ComponentChange, FileId, MigrationId, Placement, StripingChange};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{
-    ClientDescription, ClusterStatus, EvictSession, GetStatus, ListClients, MetadataError, RequestId,
-    SessionState, StartMigration,
+    ClientDescription, ClusterStatus, EvictSession, GetClusterVersion, GetStatus, ListClients, MetadataError,
+    RequestId, SessionState, StartMigration,
 };
 
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 /// The calls that need an administrator's credential.
 #[derive(Clone)]
@@ -46,6 +46,16 @@ impl Administration {
         build_call: impl FnOnce(RequestId) -> C,
     ) -> Result<C::Response> {
         self.0.context.change_metadata(build_call).await
+    }
+
+    /// Returns the committed version.
+    #[doc(hidden)]
+    pub async fn fetch_cluster_version(&self) -> Result<ClusterVersion> {
+        match self.call(GetClusterVersion).await {
+            // A leader of the previous release lacks the request.
+            Err(Error::Metadata(MetadataError::InvalidRequest(_))) => Ok(ClusterVersion::PREVIOUS),
+            result => result,
+        }
     }
 
     /// Returns the state of all servers, metadata replicas and data.

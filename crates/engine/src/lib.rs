@@ -7,6 +7,7 @@ mod extent_map;
 #[cfg(any(test, feature = "testing"))]
 mod memory;
 mod overwrites;
+mod scrub_marks;
 mod shard;
 mod store;
 mod stored_content;
@@ -16,5 +17,6 @@ pub use error::StoreError;
 #[cfg(any(test, feature = "testing"))]
 pub use memory::MemoryStore;
 pub use overwrites::OverwrittenCodeword;
+pub use scrub_marks::{ScrubMark, ScrubPosition, ScrubStage};
 pub use shard::{FragmentWriter, ShardChange, ShardInfo, StoredFragment};
 pub use store::*;

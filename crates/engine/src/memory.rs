@@ -28,8 +28,8 @@ use crate::overwrites::OverwriteLog;
 use crate::shard::{ShardState, build_replica_identity, get_key_range, locate_fragment_range};
 use crate::stored_content::{StoredContent, convert_record, wrap_bytes};
 use crate::{
-    Change, Completion, MappedRange, OverwrittenCodeword, ReadOutput, ReplicaInfo, ShardChange, ShardInfo,
-    Store, StoreError, StoredFragment,
+    Change, Completion, MappedRange, OverwrittenCodeword, ReadOutput, ReplicaInfo, ScrubMark, ShardChange,
+    ShardInfo, Store, StoreError, StoredFragment,
 };
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
@@ -195,6 +195,7 @@ struct QueuedChange {
 
 struct MemoryState {
     label: DiskLabel,
+    scrub_marks: Vec<ScrubMark>,
     identity: DiskIdentity,
     capacity_bytes: u64,
     health: DiskHealth,
@@ -258,6 +259,7 @@ impl MemoryStore {
         Arc::new(Self(Mutex::new(MemoryState {
             identity,
             label: DiskLabel::default(),
+            scrub_marks: Vec::new(),
             capacity_bytes,
             health: DiskHealth::Healthy,
             has_read_errors: false,
@@ -322,6 +324,7 @@ impl MemoryStore {
         }
         let store = Self::from_replicas(identity, state.capacity_bytes, replicas);
         store.0.lock().label = state.label.clone();
+        store.0.lock().scrub_marks = state.scrub_marks.clone();
         store
     }
 
@@ -513,6 +516,15 @@ impl Store for MemoryStore {
         let mut state = self.0.lock();
         state.check_health()?;
         state.label = label;
+        Ok(())
+    }
+
+    fn load_scrub_marks(&self) -> Vec<ScrubMark> {
+        self.0.lock().scrub_marks.clone()
+    }
+
+    fn save_scrub_marks(&self, marks: &[ScrubMark]) -> std::io::Result<()> {
+        self.0.lock().scrub_marks = marks.to_vec();
         Ok(())
     }
 

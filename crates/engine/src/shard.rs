@@ -59,6 +59,8 @@ pub struct ShardInfo {
     pub identity: ShardIdentity,
     pub fence: Generation,
     pub stored_bytes: u64,
+    /// The offset that the next fragment gets.
+    pub end_offset: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -118,7 +120,7 @@ impl ShardState {
     }
 
     pub fn get_info(&self, stored_bytes: u64) -> ShardInfo {
-        ShardInfo { identity: self.identity, fence: self.fence, stored_bytes }
+        ShardInfo { identity: self.identity, fence: self.fence, stored_bytes, end_offset: self.next_offset }
     }
 
     pub fn check_change<D>(&self, change: &ShardChange<D>) -> Result<(), StoreError> {

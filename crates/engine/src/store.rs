@@ -14,7 +14,7 @@ use stripefs_protocol::storage::StoredReplica;
 use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::{Record, ReplicaState};
 
-use crate::{OverwrittenCodeword, ShardChange, ShardInfo, StoreError, StoredFragment};
+use crate::{OverwrittenCodeword, ScrubMark, ShardChange, ShardInfo, StoreError, StoredFragment};
 
 #[derive(Clone, Debug)]
 pub enum Change {
@@ -198,6 +198,12 @@ pub trait Store: Send + Sync + 'static {
 
     /// Replaces the label durably, without raising the durable counter. Writes to the disk.
     fn write_label(&self, label: DiskLabel) -> Result<(), StoreError>;
+
+    /// Returns the last saved marks, or none if they are unreadable. Reads the disk.
+    fn load_scrub_marks(&self) -> Vec<ScrubMark>;
+
+    /// Replaces the marks durably. A failure does not fail the target. Writes to the disk.
+    fn save_scrub_marks(&self, marks: &[ScrubMark]) -> std::io::Result<()>;
 
     /// Returns how many separate ranges of the disk `read_range` and `read_fragment` have read since the last call.
     fn take_seek_count(&self) -> u64 {

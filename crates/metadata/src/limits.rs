@@ -156,6 +156,9 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         Server(ServerRequest::Heartbeat(request)) => {
             check_limit("target count", request.targets.len(), MAX_DISK_COUNT)
         }
+        Server(ServerRequest::ReportScrub(request)) => {
+            check_limit("target count", request.unverified_ages.len(), MAX_DISK_COUNT)
+        }
         Server(ServerRequest::ReportProblems(request)) => {
             check_limit("report count", request.reports.len(), MAX_LIST_LENGTH)
         }

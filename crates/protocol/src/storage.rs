@@ -27,7 +27,9 @@ use crate::page_lease::{
     CoordinatorId, HolderDigest, PageOrdering, PollRecalls, PublishChange, Recalls, ReleasePageLease,
     SizeBound, Subscribe, Subscribed, Subscription, Unsubscribe,
 };
-use crate::verification::{CodewordCheck, RestoreFragment, VerifyReferences};
+use crate::verification::{
+    CodewordCheck, ListReplicaSlices, RestoreFragment, SharedSlicePage, VerifyReferences,
+};
 use crate::{Capability, Payload, VersionSet, define_requests};
 
 define_requests! {
@@ -78,6 +80,7 @@ define_requests! {
         VerifyReferences => CodewordCheck,
         LocateFragments => Vec<Option<u64>>,
         ProbeReplacementTier => (),
+        ListReplicaSlices => SharedSlicePage,
     }
 }
 

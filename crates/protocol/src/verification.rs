@@ -1,12 +1,14 @@
-//! The verification of codewords against the references to them.
+//! The verification of codewords against the references to them, and the progress of the scrub.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{FileId, ObjectId, ShardId};
+use stripefs_layout::{FileId, ObjectId, ServerId, ShardId, TargetId};
 
 use crate::Payload;
-use crate::coding::{CodingGroup, FragmentKey};
+use crate::coding::{CodewordId, CodingGroup, FragmentKey};
 use crate::object::ReplicaLocation;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,8 +17,11 @@ pub enum VerificationDepth {
     Existence,
     /// Also reads every fragment, and checks the parity against the data.
     Content,
-    /// Like `Content`, but only the object with the first byte of a shared codeword reads it.
+    /// Like `Content`, but only the object with the first byte of a shared codeword reads it. [`SharedCodewordSearch`] finds the
+    /// codewords whose first byte is overwritten.
     ContentOnce,
+    /// Like `Content`, for the first codeword only.
+    SingleCodeword,
 }
 
 /// Verifies the next codewords of an object from `offset`, and starts the repair of their defects. The answer is
@@ -74,3 +79,91 @@ pub struct CodewordCheck {
     /// Each with the first live part of its codeword.
     pub defects: Vec<(Range<u64>, CodewordDefect)>,
 }
+
+/// Returns the next live slices of a file's shared codewords, by object and offset. The answer is `None` after the last object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListSharedSlices {
+    pub file: FileId,
+    /// The listing continues at the next higher object if the file lacks this one.
+    pub object: ObjectId,
+    pub offset: u64,
+}
+
+/// [`ListSharedSlices`] from the scrub of `shard`. Only the file's first shard gets slices, so that one target does the work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScrubSharedSlices {
+    pub shard: ShardId,
+    pub listing: ListSharedSlices,
+}
+
+/// The storage server's part of [`ListSharedSlices`]. It needs no active epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListReplicaSlices {
+    pub primary: ReplicaLocation,
+    pub object: ObjectId,
+    pub offset: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SharedSlice {
+    pub codeword: CodewordId,
+    /// In the file.
+    pub offset: u64,
+    pub has_first_byte: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SharedSlicePage {
+    pub object: ObjectId,
+    pub slices: Vec<SharedSlice>,
+    /// `None` at the end of the object.
+    pub next_offset: Option<u64>,
+}
+
+/// Finds the shared codewords of a file that [`VerificationDepth::ContentOnce`] omits.
+pub struct SharedCodewordSearch {
+    listing: ListSharedSlices,
+    /// One live slice of each codeword, or `None` if its first byte is live.
+    slices: BTreeMap<CodewordId, Option<(ObjectId, u64)>>,
+}
+
+impl SharedCodewordSearch {
+    pub fn new(file: FileId) -> Self {
+        Self { listing: ListSharedSlices { file, object: ObjectId(0), offset: 0 }, slices: BTreeMap::new() }
+    }
+
+    pub fn get_next_request(&self) -> ListSharedSlices {
+        self.listing
+    }
+
+    pub fn add_page(&mut self, SharedSlicePage { object, slices, next_offset }: SharedSlicePage) {
+        for SharedSlice { codeword, offset, has_first_byte } in slices {
+            let slice = self.slices.entry(codeword).or_insert(Some((object, offset)));
+            slice.take_if(|_| has_first_byte);
+        }
+        (self.listing.object, self.listing.offset) =
+            next_offset.map_or((object.get_next(), 0), |offset| (object, offset));
+    }
+
+    /// Returns one request for each codeword that the search has found, by object and offset.
+    pub fn into_verifications(self) -> impl Iterator<Item = VerifyCodewords> {
+        let (file, mut slices) = (self.listing.file, Vec::from_iter(self.slices.into_values().flatten()));
+        slices.sort_unstable();
+        let depth = VerificationDepth::SingleCodeword;
+        slices.into_iter().map(move |(object, offset)| VerifyCodewords { file, object, offset, depth })
+    }
+}
+
+/// Sent with each [`crate::metadata::ReportNode`] of a storage server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportScrub {
+    pub server: ServerId,
+    /// No age should exceed this.
+    pub period: Duration,
+    /// For each target, the longest time for which any of its bytes has been neither verified nor written.
+    pub unverified_ages: Vec<(TargetId, Duration)>,
+}
+
+/// Returns the latest report of each storage server that has reported recently.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListScrubReports;

@@ -13,7 +13,7 @@ use stripefs_protocol::history::Entry;
 use stripefs_protocol::metadata::DamageState;
 use stripefs_protocol::storage::StorageError;
 
-use crate::scrub::{Pace, scrub_range};
+use crate::scrub::repair_damage;
 use crate::target::Target;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -137,7 +137,7 @@ pub(crate) async fn run_repairs(target: &Arc<Target>) {
                 ));
                 state.pending.0.remove(&replica)
             };
-            scrub_range(target, replica, range.unwrap_or_default(), Pace::Repair).await;
+            repair_damage(target, replica, range.unwrap_or_default()).await;
             let mut state = damage.lock();
             state.in_repair = None;
             if !state.pending.0.contains_key(&replica) {

@@ -31,10 +31,12 @@ pub struct StorageOptions {
     pub bandwidth_limit: Option<NonZeroU64>,
     /// An unused replica leaves memory after this.
     pub idle_timeout: Duration,
-    /// The pause before each pass of the scrub.
+    /// The scrub verifies every stored byte within this.
+    pub scrub_period: Duration,
+    /// The longest pause of the scrub after a pass that has verified all data.
     pub scrub_interval: Duration,
-    /// Bytes per second and target.
-    pub scrub_rate: u64,
+    /// Bytes per second and target. The scrub is faster if `scrub_period` requires that.
+    pub min_scrub_rate: u64,
     /// An overwritten codeword is freed after one to two times this, so that few running reads must start again.
     pub free_delay: Duration,
     pub tier_opener: TierOpener,
@@ -69,8 +71,8 @@ impl StorageOptions {
             bandwidth_limit: None,
             idle_timeout: Duration::from_secs(10),
             scrub_interval: Duration::from_secs(3600),
-            // Reads a full 30 TB disk in three weeks.
-            scrub_rate: 16 * MIB,
+            scrub_period: Duration::from_hours(14 * 24),
+            min_scrub_rate: 16 * MIB,
             free_delay: Duration::from_secs(2),
             tier_opener: TierOpener::default(),
             defect: None,

@@ -6,12 +6,13 @@ use std::time::Duration;
 use stripefs_coding::ShardClient;
 use stripefs_engine::Store;
 use stripefs_flow::{Credit, CreditPool, Flow, PoolUsage};
-use stripefs_layout::{MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
+use stripefs_layout::{ClusterVersion, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
 use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapReplica};
 use stripefs_protocol::coding::{Content, FreeFragments, LocateFragments, SyncShard};
 use stripefs_protocol::history::Entry;
 use stripefs_protocol::inventory::FileLabel;
+use stripefs_protocol::metadata::DiskHealth;
 use stripefs_protocol::metadata::{MetadataError, ReportStop, Traffic};
 use stripefs_protocol::page_lease::{CoordinatorId, Footprint, PeerEnvelope, SubscriptionHandover};
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
@@ -20,7 +21,7 @@ use stripefs_protocol::storage::{
     FindOutdatedReplicas, Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, ProbeServer, Read,
     ReadClock, StorageError, StorageRequest,
 };
-use stripefs_protocol::verification::{RestoreFragment, VerifyReferences};
+use stripefs_protocol::verification::{ListReplicaSlices, ReportScrub, RestoreFragment, VerifyReferences};
 use stripefs_protocol::{AccessMode, Call, Capability, CapabilityKey, Frame};
 
 use stripefs_replication::{MutationRequest, RequestKind};
@@ -111,7 +112,7 @@ impl StorageServer {
             shutdown: SetOnce::new(),
         });
         for target in &server.targets {
-            runtime.spawn(run_scrub(target.clone(), metadata.clone()));
+            runtime.spawn(run_scrub(target.clone()));
             runtime.spawn(run_frees(target.clone()));
             runtime.spawn(raise_format_after_finalization(target.clone()));
             runtime.spawn(maintain_label(target.clone()));
@@ -135,6 +136,21 @@ impl StorageServer {
     /// Returns the ID of each store, in the order in which [`Self::start`] got them.
     pub fn list_target_ids(&self) -> Vec<TargetId> {
         self.targets.iter().map(|target| target.id).collect()
+    }
+
+    /// Omits the targets that have failed.
+    pub fn get_scrub_report(&self) -> ReportScrub {
+        let targets = self.targets.iter().filter(|target| target.store.get_health() != DiskHealth::Failed);
+        let ages = targets.filter_map(|target| Some((target.id, target.get_unverified_age()?)));
+        ReportScrub {
+            server: self.id,
+            period: self.node.options.scrub_period,
+            unverified_ages: ages.collect(),
+        }
+    }
+
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.node.get_cluster_version()
     }
 
     pub fn get_id(&self) -> ServerId {
@@ -472,6 +488,11 @@ impl Service for StorageServer {
             StorageRequest::RestoreFragment(call) => {
                 self.spawn_query::<RestoreFragment, _>(call.location.target, responder, |target| {
                     shards::restore_fragment(target, call)
+                });
+            }
+            StorageRequest::ListReplicaSlices(call) => {
+                self.spawn_query::<ListReplicaSlices, _>(call.primary.target, responder, |target| {
+                    crate::references::list_shared_slices(target, call)
                 });
             }
             StorageRequest::VerifyReferences(call) => {

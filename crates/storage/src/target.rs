@@ -25,6 +25,7 @@ use crate::link_check::LinkChecks;
 use crate::node::Node;
 use crate::node_meter::{READ_BACKLOG_THRESHOLD, WRITE_BACKLOG_THRESHOLD};
 use crate::read_queue::ReadQueue;
+use crate::scrub::ScrubProgress;
 use crate::shards::{CorruptFragments, DeadParts, SyncTable};
 use crate::space::{RepairReservations, TargetBudgets};
 use crate::traffic::TrafficCounters;
@@ -76,6 +77,7 @@ pub(crate) struct Target {
     pub queued_bytes: AtomicU64,
     pub traffic: TrafficCounters,
     pub damage: DamageList,
+    pub scrub: ScrubProgress,
     pub corrupt_fragments: CorruptFragments,
     pub dead_parts: DeadParts,
     pub syncs: SyncTable,
@@ -109,6 +111,7 @@ impl Target {
             queued_bytes: AtomicU64::new(0),
             traffic: TrafficCounters::default(),
             damage: DamageList::default(),
+            scrub: ScrubProgress::default(),
             corrupt_fragments: CorruptFragments::default(),
             dead_parts: DeadParts::default(),
             syncs: SyncTable::default(),

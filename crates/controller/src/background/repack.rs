@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use stripefs_consensus::{StoreError, View};
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::file::{FileChange, UpdateFile};
 use stripefs_controller_state::migration::MigrationChange;
@@ -44,9 +45,24 @@ pub async fn repack_old_files(controller: Arc<Controller>) {
     }
 }
 
+/// Returns the highest file ID by bisection, since the store scans only in ascending order.
+fn find_last_file(view: &dyn View) -> Result<FileId, StoreError> {
+    let (mut low, mut high) = (0, u64::MAX);
+    while low < high {
+        let middle = low.midpoint(high);
+        match FILES.scan_rows(view, &(), Some(&FileId(middle)), 1)?.first() {
+            Some((file, _)) => low = file.0,
+            None => high = middle,
+        }
+    }
+    Ok(FileId(low))
+}
+
+/// Ends with the last file that exists at its start, however fast files are created.
 async fn scan_files(controller: &Arc<Controller>) -> Result<(), MetadataError> {
     let (runtime, mut cursor) = (&controller.runtime, None);
-    loop {
+    let end = controller.read_state_in_background(|view, _| find_last_file(view)).await?;
+    while cursor < Some(end) {
         let (reader, start_time) = (controller.clone(), runtime.get_boot_time());
         let now = SystemTime::from(runtime.get_wall_time());
         let page = controller.read_state_in_background(move |view, _| {
@@ -74,6 +90,7 @@ async fn scan_files(controller: &Arc<Controller>) -> Result<(), MetadataError> {
             log_failure("queue a repack", queue_repack(controller, file, revision).await);
         }
     }
+    Ok(())
 }
 
 /// Is refused if the file has changed since `revision`.

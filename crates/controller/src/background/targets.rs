@@ -233,8 +233,9 @@ async fn delete_retired_replicas(
 
 /// The command checks each candidate again, so a stale view cannot delete a replica.
 async fn collect_orphans(controller: &Arc<Controller>, target: TargetId) -> Result<(), MetadataError> {
-    let mut after = None;
-    loop {
+    // The next collection checks later replicas, so that this one ends however fast they are created.
+    let (mut after, last_replica) = (None, controller.read_state(|_, counters| Ok(counters.last_replica))?);
+    while after < Some(last_replica) {
         let listing = controller.call_storage(
             get_address(controller, target),
             Lane::Background,
@@ -265,4 +266,5 @@ async fn collect_orphans(controller: &Arc<Controller>, target: TargetId) -> Resu
             controller.propose_command(&Command::RetireOrphans { target, replicas }).await?;
         }
     }
+    Ok(())
 }

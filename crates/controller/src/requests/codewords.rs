@@ -8,10 +8,13 @@ use stripefs_controller_state::command::file::{FileChange, UpdateFile};
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::record::tables::FILES;
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, RepackCause, SyncReason};
-use stripefs_layout::{Epoch, FileId, ObjectId};
+use stripefs_layout::{Epoch, FileId, ObjectId, ShardId};
 use stripefs_protocol::metadata::{MetadataError, Problem, ProblemReport, ReportProblems};
-use stripefs_protocol::object::ObjectIdentity;
-use stripefs_protocol::verification::{CodewordCheck, CodewordDefect, VerifyCodewords, VerifyReferences};
+use stripefs_protocol::object::{ObjectIdentity, ReplicaLocation};
+use stripefs_protocol::verification::{
+    CodewordCheck, CodewordDefect, ListReplicaSlices, ListSharedSlices, SharedSlicePage, VerifyCodewords,
+    VerifyReferences,
+};
 use stripefs_rpc::Lane;
 
 use crate::Controller;
@@ -22,7 +25,15 @@ const MAX_ATTEMPT_COUNT: usize = 4;
 
 /// Returns the object, unless it is gone or only waits to be freed.
 fn find_live_object(record: &FileRecord, object: ObjectId) -> Option<&ObjectRecord> {
-    record.find_object(object).filter(|object| object.freeze.is_none() || record.are_frozen_objects_read())
+    record.find_object(object).filter(|object| is_object_live(record, object))
+}
+
+fn is_object_live(record: &FileRecord, object: &ObjectRecord) -> bool {
+    object.freeze.is_none() || record.are_frozen_objects_read()
+}
+
+fn create_error(file: FileId, object: ObjectId, reason: &str) -> MetadataError {
+    MetadataError::Unavailable(format!("object {object} of file {file}: {reason}"))
 }
 
 impl Controller {
@@ -35,14 +46,49 @@ impl Controller {
         Ok(Some(check))
     }
 
+    /// `shard` is that of a scrub.
+    pub async fn list_shared_slices(
+        &self,
+        ListSharedSlices { file, object: first, offset }: ListSharedSlices,
+        shard: Option<ShardId>,
+    ) -> Result<Option<SharedSlicePage>, MetadataError> {
+        let Some(record) = self.read_state(|view, _| FILES.get_row(view, &file))? else { return Ok(None) };
+        let first_shard = record.list_live_shards().next().map(|(_, shard)| shard.id);
+        if first_shard.is_none() || shard.is_some_and(|shard| Some(shard) != first_shard) {
+            return Ok(None);
+        }
+        let objects =
+            record.objects.iter().filter(|object| object.id >= first && is_object_live(&record, object));
+        let Some(object) = objects.min_by_key(|object| object.id) else { return Ok(None) };
+        let (id, offset) = (object.id, if object.id == first { offset } else { 0 });
+        let Some(primary) = self.locate_references(file, object)? else {
+            return Ok(Some(SharedSlicePage { object: id, ..SharedSlicePage::default() }));
+        };
+        let call = ListReplicaSlices { primary, object: id, offset };
+        let page = self.call_storage(primary.address, Lane::Background, call).await;
+        page.map(Some).map_err(|error| create_error(file, id, &error.to_string()))
+    }
+
+    /// Returns the primary, or `None` if `object` has no references yet.
+    fn locate_references(
+        &self,
+        file: FileId,
+        object: &ObjectRecord,
+    ) -> Result<Option<ReplicaLocation>, MetadataError> {
+        let primary = object.get_primary();
+        if !primary.is_complete {
+            return Err(create_error(file, object.id, "its primary is incomplete"));
+        }
+        // A complete primary that may not exist yet belongs to a new, empty object.
+        Ok((!primary.is_new).then(|| self.cluster.read().get_location(primary)))
+    }
+
     /// Returns the result with the record for which it holds, or `None` if the object is gone.
     pub(super) async fn check_codewords(
         &self,
         request: &VerifyCodewords,
     ) -> Result<Option<(FileRecord, CodewordCheck)>, MetadataError> {
         let &VerifyCodewords { file, object: id, offset, depth } = request;
-        let create_error =
-            |reason: &str| MetadataError::Unavailable(format!("object {id} of file {file}: {reason}"));
         let load_record = || self.read_state(|view, _| FILES.get_row(view, &file));
         for _ in 0..MAX_ATTEMPT_COUNT {
             let Some(record) = load_record()? else { return Ok(None) };
@@ -50,19 +96,11 @@ impl Controller {
             if record.striping.groups.is_empty() || find_live_object(&record, id).is_none() {
                 return Ok(Some((record, CodewordCheck::default())));
             }
-            if !object.get_primary().is_complete {
-                return Err(create_error("its primary is incomplete"));
-            }
-            // A complete primary that may not exist yet belongs to a new, empty object.
-            if object.get_primary().is_new {
+            let Some(primary) = self.locate_references(file, object)? else {
                 return Ok(Some((record, CodewordCheck::default())));
-            }
-            let call = {
-                let cluster = self.cluster.read();
-                let (primary, groups) =
-                    (cluster.get_location(object.get_primary()), describe_groups(&cluster, &record));
-                VerifyReferences { primary, object: id, groups, offset, depth }
             };
+            let groups = describe_groups(&self.cluster.read(), &record);
+            let call = VerifyReferences { primary, object: id, groups, offset, depth };
             let result = self.call_storage(call.primary.address, Lane::Control, call).await;
             // Under outdated routes, or on a deposed primary, fragments seem to be missing.
             if !result.as_ref().is_ok_and(|check| check.defects.is_empty()) {
@@ -77,9 +115,9 @@ impl Controller {
                     continue;
                 }
             }
-            return Ok(Some((record, result.map_err(|error| create_error(&error.to_string()))?)));
+            return Ok(Some((record, result.map_err(|error| create_error(file, id, &error.to_string()))?)));
         }
-        Err(create_error("its layout has changed during every attempt"))
+        Err(create_error(file, id, "its layout has changed during every attempt"))
     }
 
     pub(super) async fn repair_codewords(

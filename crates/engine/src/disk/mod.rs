@@ -15,6 +15,7 @@ mod monitored_files;
 mod planned_reads;
 mod read_ahead;
 mod reads;
+mod slot_file;
 mod space;
 mod superblock;
 #[cfg(test)]
@@ -50,9 +51,12 @@ use crate::assembly::{
 };
 use crate::stored_content::convert_record;
 use crate::{
-    Change, Completion, DamagedRanges, MappedRange, OverwrittenCodeword, ReadOutput, ReplicaInfo, ShardInfo,
-    Store, StoreError, StoredFragment,
+    Change, Completion, DamagedRanges, MappedRange, OverwrittenCodeword, ReadOutput, ReplicaInfo, ScrubMark,
+    ShardInfo, Store, StoreError, StoredFragment,
 };
+
+/// Releases without this file ignore it, so it needs no format version.
+const SCRUB_NAME: &str = "scrub";
 
 const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
 
@@ -370,6 +374,20 @@ impl Store for DiskStore {
 
     fn raise_format_version(&self) -> Result<(), StoreError> {
         self.engine.raise_format_version()
+    }
+
+    fn load_scrub_marks(&self) -> Vec<ScrubMark> {
+        let file = self.engine.directory.open_file(SCRUB_NAME).ok().flatten();
+        file.and_then(|file| slot_file::read_value(&*file)).unwrap_or_default()
+    }
+
+    fn save_scrub_marks(&self, marks: &[ScrubMark]) -> std::io::Result<()> {
+        let directory = &self.engine.directory;
+        let file = match directory.open_file(SCRUB_NAME)? {
+            Some(file) => file,
+            None => slot_file::create_file(&**directory, SCRUB_NAME)?,
+        };
+        slot_file::write_value(&*file, &marks)
     }
 
     fn take_seek_count(&self) -> u64 {

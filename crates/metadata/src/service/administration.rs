@@ -7,7 +7,7 @@ use stripefs_layout::MigrationId;
 use stripefs_protocol::Frame;
 use stripefs_protocol::backup::{ReadBackupPart, RecordExistingBackups, StoreBackup};
 use stripefs_protocol::metadata::*;
-use stripefs_protocol::verification::VerifyCodewords;
+use stripefs_protocol::verification::{ListScrubReports, ListSharedSlices, ReportScrub, VerifyCodewords};
 
 use super::Leader;
 use super::dispatch::encode_response;
@@ -85,6 +85,10 @@ impl Leader {
             Request::VerifyReplica(request) => {
                 encode_response::<VerifyReplica>(controller.verify_replica(request).await?)
             }
+            Request::ListSharedSlices(request) => {
+                encode_response::<ListSharedSlices>(controller.list_shared_slices(request, None).await?)
+            }
+            Request::ListScrubReports(_) => encode_response::<ListScrubReports>(self.list_scrub_reports()),
             Request::VerifyCodewords(request) => {
                 encode_response::<VerifyCodewords>(controller.verify_codewords(request).await?)
             }
@@ -177,5 +181,9 @@ impl Leader {
             })
         };
         self.read_applied_state(read).await
+    }
+
+    pub fn list_scrub_reports(&self) -> Vec<ReportScrub> {
+        self.reports.lock().list_scrubs(self.runtime.get_boot_time())
     }
 }

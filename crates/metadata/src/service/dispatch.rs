@@ -7,7 +7,7 @@ use stripefs_consensus::View;
 use stripefs_controller_state::record::freed::{find_freed_write, list_freed_erasures};
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::*;
-use stripefs_protocol::verification::ScrubCodewords;
+use stripefs_protocol::verification::{ReportScrub, ScrubCodewords, ScrubSharedSlices};
 use stripefs_protocol::{Call, Frame, OpenPermit};
 
 use super::Leader;
@@ -122,6 +122,7 @@ impl Leader {
                 | Administration::GetPaths(_)
                 | Administration::GetActivity(_)
                 | Administration::ListNodes(_)
+                | Administration::ListScrubReports(_)
                 | Administration::ListRevokedNames(_),
             ) => Ok(()),
             // Removing the servers that are lost ends the wait for them.
@@ -329,6 +330,15 @@ impl Leader {
             ServerRequest::ReportNode(report) => {
                 self.reports.lock().record_node(report, self.runtime.get_boot_time());
                 encode_response::<ReportNode>(())
+            }
+            ServerRequest::ReportScrub(report) => {
+                self.reports.lock().record_scrub(report, self.runtime.get_boot_time());
+                encode_response::<ReportScrub>(())
+            }
+            ServerRequest::ScrubSharedSlices(ScrubSharedSlices { shard, listing }) => {
+                encode_response::<ScrubSharedSlices>(
+                    controller.list_shared_slices(listing, Some(shard)).await?,
+                )
             }
             ServerRequest::ScrubCodewords(request) => {
                 encode_response::<ScrubCodewords>(controller.verify_codewords(request.0).await?)

@@ -44,6 +44,7 @@ use stripefs_protocol::Frame;
 use stripefs_protocol::metadata::{
     AdministrationRequest, ClusterStatus, MetadataError, MetadataRequest, SessionRequest, VersionRequest,
 };
+use stripefs_protocol::verification::ReportScrub;
 use stripefs_rpc::{Peer, Responder, Service, Transport};
 use stripefs_runtime::Runtime;
 use tokio::sync::Notify;
@@ -108,6 +109,11 @@ impl MetadataService {
         let leader = self.replica.get_leader().await?;
         leader.confirm_term().await?;
         Ok(leader.get_status().await?)
+    }
+
+    /// Returns the recent reports of the storage servers, if this replica leads.
+    pub async fn list_scrub_reports(&self) -> Result<Vec<ReportScrub>, MetadataError> {
+        Ok(self.replica.get_leader().await?.list_scrub_reports())
     }
 
     /// Ends the background tasks, as dropping the service does.

@@ -6,8 +6,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use stripefs_layout::{BootTime, SessionId};
+use stripefs_layout::{BootTime, ServerId, SessionId};
 use stripefs_protocol::metadata::*;
+use stripefs_protocol::verification::ReportScrub;
 
 /// Further nodes are not listed.
 const MAX_NODE_COUNT: usize = 65_536;
@@ -21,6 +22,7 @@ fn is_recent(arrival_time: BootTime, now: BootTime) -> bool {
 pub(crate) struct ReportTable {
     clients: BTreeMap<SessionId, (Arc<ReportActivity>, BootTime)>,
     nodes: BTreeMap<SocketAddr, (NodeStatus, BootTime)>,
+    scrubs: BTreeMap<ServerId, (ReportScrub, BootTime)>,
 }
 
 impl ReportTable {
@@ -47,6 +49,17 @@ impl ReportTable {
         if self.nodes.len() < MAX_NODE_COUNT {
             self.nodes.insert(latest.address, (NodeStatus { latest, previous }, now));
         }
+    }
+
+    pub fn record_scrub(&mut self, report: ReportScrub, now: BootTime) {
+        if self.scrubs.len() < MAX_NODE_COUNT {
+            self.scrubs.insert(report.server, (report, now));
+        }
+    }
+
+    pub fn list_scrubs(&mut self, now: BootTime) -> Vec<ReportScrub> {
+        self.scrubs.retain(|_, (_, arrival_time)| is_recent(*arrival_time, now));
+        self.scrubs.values().map(|(report, _)| report.clone()).collect()
     }
 
     pub fn list_nodes(&mut self, now: BootTime) -> Vec<NodeStatus> {

@@ -117,6 +117,9 @@ define_settings!(ServerSettings {
     /// Caps the file data that the server receives and sends, each in MiB/s unless it has a suffix
     #[arg(long, value_name = "RATE")]
     bandwidth_limit: Option<Bandwidth>,
+    /// The scrub verifies every stored byte within this many days [default: 14]
+    #[arg(long, value_name = "DAYS")]
+    scrub_period_days: Option<NonZeroU32>,
 });
 
 define_settings!(MountSettings {

@@ -167,6 +167,9 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
         pool: settings.pool.clone(),
         ..StorageOptions::new(name.clone(), address)
     };
+    if let Some(day_count) = settings.scrub_period_days {
+        options.scrub_period = std::time::Duration::from_hours(24) * day_count.get();
+    }
     // Targets and a directory tier hold all users' data without their permissions.
     restrict_new_files();
     allow_requested_huge_pages();

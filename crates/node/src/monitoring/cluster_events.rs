@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stripefs_metadata::MetadataService;
 use stripefs_protocol::metadata::ClusterStatus;
+use stripefs_protocol::verification::ReportScrub;
 use tokio::time::{sleep, timeout};
 
 use super::health::{HealthCheck, Severity, list_health_checks};
@@ -15,8 +16,11 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns `None` unless this replica leads.
-pub(super) async fn fetch_leader_status(service: &MetadataService) -> Option<ClusterStatus> {
-    timeout(STATUS_TIMEOUT, service.get_status()).await.ok()?.ok()
+pub(super) async fn fetch_leader_status(
+    service: &MetadataService,
+) -> Option<(ClusterStatus, Vec<ReportScrub>)> {
+    let status = async { tokio::try_join!(service.get_status(), service.list_scrub_reports()) };
+    timeout(STATUS_TIMEOUT, status).await.ok()?.ok()
 }
 
 fn log_health_changes(previous: &[HealthCheck], current: &[HealthCheck]) {
@@ -48,15 +52,14 @@ fn log_server_changes(previous: &ClusterStatus, current: &ClusterStatus) {
 
 /// Runs until it is dropped. A new leader logs the failing checks again.
 pub async fn log_cluster_events(service: Arc<MetadataService>) {
-    let mut previous: Option<ClusterStatus> = None;
+    let mut previous: Option<(ClusterStatus, Vec<HealthCheck>)> = None;
     loop {
         sleep(POLL_INTERVAL).await;
-        let current = fetch_leader_status(&service).await;
-        if let Some(current) = &current {
-            let previous_checks = previous.as_ref().map(list_health_checks).unwrap_or_default();
-            log_health_changes(&previous_checks, &list_health_checks(current));
-            previous.iter().for_each(|previous| log_server_changes(previous, current));
-        }
-        previous = current;
+        previous = fetch_leader_status(&service).await.map(|(status, scrubs)| {
+            let checks = list_health_checks(&status, &scrubs);
+            log_health_changes(previous.as_ref().map_or(&[], |(_, checks)| checks), &checks);
+            previous.iter().for_each(|(previous, _)| log_server_changes(previous, &status));
+            (status, checks)
+        });
     }
 }

@@ -1,6 +1,7 @@
 //! The metrics of the whole cluster, which only the metadata leader exports.
 
 use stripefs_protocol::metadata::{ClusterStatus, DrainProgress, ServerState, ServerStatus};
+use stripefs_protocol::verification::ReportScrub;
 
 use super::health::evaluate_health_checks;
 use super::scrape::Scrape;
@@ -11,8 +12,8 @@ fn get_progress(server: &ServerStatus) -> DrainProgress {
 }
 
 #[rustfmt::skip]
-pub(super) fn add_cluster_metrics(scrape: &Scrape, status: &ClusterStatus) {
-    let checks = evaluate_health_checks(status);
+pub(super) fn add_cluster_metrics(scrape: &Scrape, status: &ClusterStatus, scrubs: &[ReportScrub]) {
+    let checks = evaluate_health_checks(status, scrubs);
     let checks = checks.iter().map(|check| ([check.code, check.severity.get_name()], check.is_failing().into()));
     scrape.add_gauges("stripefs_health_check_failing", "1 while `stripefs status` shows the code.", ["code", "level"], checks);
 

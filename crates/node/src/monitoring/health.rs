@@ -7,8 +7,10 @@ use stripefs_layout::DEFAULT_COPY_COUNT;
 use stripefs_protocol::metadata::{
     ClusterStatus, DiskHealth, MetadataReplicaStatus, ServerState, ServerStatus, Suspension, TargetStatus,
 };
+use stripefs_protocol::verification::ReportScrub;
 use stripefs_terminal::output::{escape_text, join_items};
 
+use super::scrub::list_unverified_data;
 use super::servers::{describe_slowness, is_server_needed};
 
 pub const TOO_FEW_FAILURE_DOMAINS: &str = "TOO_FEW_FAILURE_DOMAINS";
@@ -85,12 +87,12 @@ pub fn is_nearly_full(target: &TargetStatus) -> bool {
 }
 
 /// Returns the failing checks, errors first.
-pub fn list_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
-    evaluate_health_checks(status).into_iter().filter(HealthCheck::is_failing).collect()
+pub fn list_health_checks(status: &ClusterStatus, scrubs: &[ReportScrub]) -> Vec<HealthCheck> {
+    evaluate_health_checks(status, scrubs).into_iter().filter(HealthCheck::is_failing).collect()
 }
 
 /// Returns all checks that the metadata leader can make.
-pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
+pub fn evaluate_health_checks(status: &ClusterStatus, scrubs: &[ReportScrub]) -> Vec<HealthCheck> {
     // The replicas of a removed server show as DATA_DEGRADED.
     let list_needed_servers = || {
         status
@@ -217,6 +219,13 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
         summarize_subjects(find_targets(|target| target.health == DiskHealth::Stalled)),
         "check the disk and the server's kernel log",
     );
+    let overdue_data = list_unverified_data(status, scrubs).into_iter().filter(|data| data.age > data.period);
+    add_check(
+        Severity::Warning,
+        "SCRUB_OVERDUE",
+        summarize_subjects(overdue_data.map(|data| data.format_text())),
+        "the scrub catches up as fast as the disk allows; if this lasts, check the disk and its load",
+    );
     let describe_slow_server = |server: &ServerStatus| {
         Some(format!("{} ({})", escape_text(&server.name), describe_slowness(server)?))
     };
@@ -299,7 +308,7 @@ mod tests {
     fn list_codes(change: impl FnOnce(&mut ClusterStatus)) -> Vec<&'static str> {
         let mut status = create_status(3);
         change(&mut status);
-        list_health_checks(&status).iter().map(|check| check.code).collect()
+        list_health_checks(&status, &[]).iter().map(|check| check.code).collect()
     }
 
     #[test]
@@ -326,9 +335,29 @@ mod tests {
         let mut status = create_status(3);
         status.servers[0].targets[0].slow_cause = Some(SlowCause::Server);
         status.servers[2].targets[0].slow_cause = Some(SlowCause::DiskReads);
-        let checks =
-            Vec::from_iter(list_health_checks(&status).into_iter().map(|check| (check.code, check.summary)));
+        let checks = Vec::from_iter(
+            list_health_checks(&status, &[]).into_iter().map(|check| (check.code, check.summary)),
+        );
         assert_eq!(checks, [("SERVER_SLOW", "s0 (link or CPU), s2 (disk reads of target 2)".into())]);
+    }
+
+    #[test]
+    fn targets_whose_data_is_older_than_their_servers_scrub_period_are_named_oldest_first() {
+        let reports =
+            [(0, 2, 3), (1, 14, 14), (2, 14, 20)].map(|(index, period_days, age_days)| ReportScrub {
+                server: ServerId(index),
+                period: std::time::Duration::from_hours(24 * period_days),
+                unverified_ages: vec![(
+                    stripefs_layout::TargetId(index),
+                    std::time::Duration::from_hours(24 * age_days),
+                )],
+            });
+        let checks = list_health_checks(&create_status(3), &reports);
+        let checks = Vec::from_iter(checks.iter().map(|check| (check.code, check.summary.as_str())));
+        assert_eq!(
+            checks,
+            [("SCRUB_OVERDUE", "target 2 on s2 (20.0 of 14 days), target 0 on s0 (3.0 of 2 days)")]
+        );
     }
 
     #[test]

@@ -10,6 +10,7 @@ pub mod metrics;
 pub mod node_metrics;
 mod process;
 pub mod scrape;
+pub mod scrub;
 pub mod servers;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;

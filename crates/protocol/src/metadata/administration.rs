@@ -20,7 +20,9 @@ use crate::backup::{BackupPart, ReadBackupPart, RecordExistingBackups, StoreBack
 use crate::define_requests;
 use crate::metadata::archive::*;
 use crate::storage::CopyPriority;
-use crate::verification::{CodewordCheck, VerifyCodewords};
+use crate::verification::{
+    CodewordCheck, ListScrubReports, ListSharedSlices, ReportScrub, SharedSlicePage, VerifyCodewords,
+};
 
 define_requests! {
     AdministrationRequest within MetadataRequest::Administration, MetadataError {
@@ -62,6 +64,8 @@ define_requests! {
         StoreBackup => (),
         RecordExistingBackups => (),
         FindPendingWork => Option<String>,
+        ListScrubReports => Vec<ReportScrub>,
+        ListSharedSlices => Option<SharedSlicePage>,
     }
 }
 

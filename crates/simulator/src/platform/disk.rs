@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_engine::{
-    Change, Completion, MappedRange, MemoryStore, OverwrittenCodeword, ReadOutput, ReplicaInfo, ShardChange,
-    ShardInfo, Store, StoreError, StoredFragment,
+    Change, Completion, MappedRange, MemoryStore, OverwrittenCodeword, ReadOutput, ReplicaInfo, ScrubMark,
+    ShardChange, ShardInfo, Store, StoreError, StoredFragment,
 };
 use stripefs_layout::{ObjectId, ReplicaId, Sequence};
 use stripefs_protocol::coding::{Content, FragmentKey};
@@ -226,6 +226,14 @@ impl Store for Disk {
     fn find_band_length(&self, replica: ReplicaId, _offset: u64) -> Option<u64> {
         let info = self.get_replica_info(replica).ok().filter(|_| replica.0.is_multiple_of(3))?;
         Some(info.committed.last.0 / 3)
+    }
+
+    fn load_scrub_marks(&self) -> Vec<ScrubMark> {
+        self.store.load_scrub_marks()
+    }
+
+    fn save_scrub_marks(&self, marks: &[ScrubMark]) -> std::io::Result<()> {
+        self.store.save_scrub_marks(marks)
     }
 
     fn get_label(&self) -> DiskLabel {

@@ -14,7 +14,7 @@ use stripefs_engine::{Store, StoreError};
 use stripefs_layout::{ReplicaId, ShardId};
 use stripefs_protocol::coding::{CodewordId, MAX_LOCATED_KEY_COUNT, ReferencePage, ReferenceSlice};
 use stripefs_protocol::storage::StorageError;
-pub(crate) use verify::verify_references;
+pub(crate) use verify::{list_shared_slices, verify_references};
 
 use crate::target::Target;
 

@@ -14,7 +14,8 @@ use stripefs_protocol::coding::{FragmentKey, LocateFragments, Reference, Referen
 use stripefs_protocol::history::{Data, Entry};
 use stripefs_protocol::storage::{CopyPriority, StorageError};
 use stripefs_protocol::verification::{
-    CodewordCheck, CodewordDefect, RestoreFragment, VerificationDepth, VerifyReferences,
+    CodewordCheck, CodewordDefect, ListReplicaSlices, RestoreFragment, SharedSlice, SharedSlicePage,
+    VerificationDepth, VerifyReferences,
 };
 use stripefs_rpc::{CallError, Lane};
 
@@ -51,8 +52,9 @@ pub(crate) async fn verify_references(
         page.slices.iter().filter(|(_, slice)| ids.insert(slice.reference.codeword) || slice.range.start == 0)
     {
         let range = *offset..offset + slice.get_length();
-        let needs_read =
-            call.depth == VerificationDepth::Content || !slice.reference.is_shared || slice.range.start == 0;
+        let needs_read = call.depth != VerificationDepth::ContentOnce
+            || !slice.reference.is_shared
+            || slice.range.start == 0;
         codewords.push(Codeword {
             range,
             needs_read,
@@ -61,7 +63,9 @@ pub(crate) async fn verify_references(
         });
     }
     if call.depth != VerificationDepth::Existence {
-        let count = check_contents(node, &call, &mut codewords).await;
+        let max_count = if call.depth == VerificationDepth::SingleCodeword { 1 } else { usize::MAX };
+        let candidate_count = codewords.len().min(max_count);
+        let count = check_contents(node, &call, &mut codewords[..candidate_count]).await;
         next_offset = codewords.drain(count..).next().map(|codeword| codeword.range.start).or(next_offset);
     }
     check_existence(node, &call, &mut codewords).await;
@@ -70,6 +74,19 @@ pub(crate) async fn verify_references(
     let defects = target.read_store(move |store| list_live_defects(store, replica, codewords));
     let defects = defects.await.map_err(|error| target.convert_error(error))?;
     Ok(CodewordCheck { next_offset, checked_bytes, defects })
+}
+
+pub(crate) async fn list_shared_slices(
+    target: Arc<Target>,
+    ListReplicaSlices { primary, object, offset }: ListReplicaSlices,
+) -> Result<SharedSlicePage, StorageError> {
+    let owner = target.clone();
+    let page = target.read_store(move |_| list_references(&owner, primary.replica, offset, None)).await?;
+    let slices =
+        page.slices.into_iter().filter(|(_, slice)| slice.reference.is_shared).map(|(offset, slice)| {
+            SharedSlice { codeword: slice.reference.codeword, offset, has_first_byte: slice.range.start == 0 }
+        });
+    Ok(SharedSlicePage { object, slices: slices.collect(), next_offset: page.next_offset })
 }
 
 /// Omits the codewords that may have been overwritten and freed: since the listing, or by an entry of the tail,

@@ -277,3 +277,24 @@ fn the_status_page_is_read_only_and_refuses_unknown_host_names() {
         assert_contains(&send_http_request(address, request_line, host), expected);
     }
 }
+
+#[test]
+fn status_and_the_metrics_show_the_scrub_period_and_the_oldest_unverified_data() {
+    let (cluster, node) = (TestCluster::start(2, 0), NodeName::for_storage(0));
+    let directory = cluster.get_node_directory(node);
+    let mut configuration = Configuration::read(&directory).unwrap();
+    configuration.server.scrub_period_days = 3.try_into().ok();
+    configuration.save(&directory).unwrap();
+    cluster.kill_node(node).unwrap();
+    cluster.kill_node(NodeName::for_storage(1)).unwrap();
+    cluster.start_node(node).unwrap();
+    wait_until("status has the report of storage-0", || {
+        let data = &cluster.query_json("status")["oldest_unverified_data"];
+        data["server"] == "storage-0"
+            && data["scrub_period_seconds"] == 3 * 86_400
+            && data["age_seconds"].is_u64()
+    });
+    let metrics = scrape_node(&cluster, node);
+    assert_contains(&metrics, "stripefs_storage_scrub_period_seconds 259200\n");
+    assert_contains(&metrics, "stripefs_target_unverified_age_seconds{target=");
+}

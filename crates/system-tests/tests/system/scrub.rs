@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
-use stripefs_client::{Client, File, WaitPolicy};
+use stripefs_client::{Client, File, OpenOptions, StripeCount, Striping, WaitPolicy};
 use stripefs_engine::Store;
+use stripefs_layout::ReplicaId;
 use stripefs_metadata::MetadataOptions;
 use stripefs_protocol::metadata::{
     CheckCursor, CheckServerStop, CheckTarget, InconsistencyKind, ReplicaReport, StopBlocker, StripingReport,
 };
 use stripefs_protocol::storage::StorageRequest;
+use stripefs_runtime::Environment;
 
-use crate::fixture::{Cluster, Fault, Request, UNIT, create_data, open_striped, read_runs, sleep_seconds};
+use crate::fixture::{
+    Cluster, Fault, ROOT, Request, UNIT, create_data, open_striped, read_runs, sleep_seconds,
+};
 
 /// Returns the primary and the backup of the only object of `file`.
 pub async fn get_replicas(client: &Client, file: &File) -> [ReplicaReport; 2] {
@@ -278,4 +282,68 @@ async fn lost_bytes_do_not_hide_repairable_damage_from_the_stop_check() {
     link.clear_interceptor();
     sleep_seconds(60).await;
     assert_eq!(list_blockers().await, []);
+}
+
+const SHORT_PERIOD_SECONDS: u64 = 640;
+
+/// At the minimum rate, one `UNIT` would take longer than the period.
+fn configure_short_period(_: u8, options: &mut stripefs_storage::StorageOptions) {
+    (options.scrub_period, options.min_scrub_rate) = (Duration::from_secs(SHORT_PERIOD_SECONDS), 1);
+}
+
+/// Creates a file of `unit_count` units, and returns the disk index and the ID of its primary.
+async fn create_file(client: &Client, name: &str, unit_count: u64) -> (usize, ReplicaId) {
+    let striping = Some(Striping::new(UNIT, StripeCount::AtMost(1)));
+    let options = OpenOptions { striping, ..OpenOptions::for_creating(0o644) };
+    let file = client.open_path(ROOT, name, &options).await.unwrap();
+    file.write_at(0, create_data(1, unit_count * UNIT)).await.unwrap();
+    let [primary, _] = get_replicas(client, &file).await;
+    file.close().await.unwrap();
+    (primary.server.0 as usize, primary.location.replica)
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_data_is_verified_in_every_period_beside_new_files_and_a_growing_one() {
+    let cluster = Cluster::start_with(MetadataOptions::default(), configure_short_period).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let (growing_file, mut file_count) = (open_striped(&client, 3).await, 0);
+    let (index, replica) = create_file(&client, "/old", 4).await;
+    for period_index in 0..3 {
+        let range = period_index * UNIT..period_index * UNIT + 1;
+        assert!(cluster.disks[index].corrupt_range(replica, range.clone()));
+        for _ in 0..SHORT_PERIOD_SECONDS / 20 {
+            file_count += 1;
+            create_file(&client, &format!("/checkpoint-{file_count}"), 2).await;
+            growing_file.write_at(file_count * 3 * UNIT, create_data(2, 3 * UNIT)).await.unwrap();
+            sleep_seconds(20).await;
+            let now = cluster.environment.get_wall_time().seconds;
+            let marks = cluster.disks.iter().flat_map(|disk| disk.load_scrub_marks());
+            let max_age = marks.map(|mark| now - mark.time).max().unwrap();
+            assert!(
+                max_age <= SHORT_PERIOD_SECONDS as i64,
+                "after {file_count} files, max_age is {max_age} s"
+            );
+        }
+        assert!(cluster.disks[index].read_range(replica, range).is_ok(), "period {period_index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_continues_within_a_replica_after_each_restart() {
+    const UNIT_COUNT: u64 = 256;
+    let mut cluster = Cluster::start_with(MetadataOptions::default(), configure_short_period).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let (index, replica) = create_file(&client, "/old", UNIT_COUNT).await;
+    sleep_seconds(5).await;
+    let last_byte = UNIT_COUNT * UNIT - 1..UNIT_COUNT * UNIT;
+    assert!(cluster.disks[index].corrupt_range(replica, last_byte.clone()));
+    let mut are_repaired = Vec::new();
+    for _ in 0..4 {
+        sleep_seconds(SHORT_PERIOD_SECONDS / 4).await;
+        are_repaired.push(cluster.disks[index].read_range(replica, last_byte.clone()).is_ok());
+        let disk = cluster.disks[index].recover_from_crash(0);
+        cluster.restart_server_with(index, disk, configure_short_period).await;
+    }
+    // The scrub is no faster than its deadline requires.
+    assert_eq!(are_repaired, [false, false, false, true]);
 }

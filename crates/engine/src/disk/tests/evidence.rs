@@ -79,3 +79,21 @@ fn a_label_with_the_longest_lists_fits_in_its_block() {
         store.write_label(label.clone()).unwrap();
     }
 }
+
+#[test]
+fn the_largest_scrub_marks_survive_a_restart_and_their_loss_does_not_fail_the_target() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || DiskStore::open(directory.path(), SMALL_CAPACITY).unwrap();
+    let marks =
+        [crate::ScrubMark { start: crate::ScrubPosition::MAX, time: i64::MIN }; crate::ScrubMark::MAX_COUNT];
+    assert_eq!(open_store().load_scrub_marks(), []);
+    open_store().save_scrub_marks(&marks).unwrap();
+    assert_eq!(open_store().load_scrub_marks(), marks);
+
+    let path = directory.path().join("scrub");
+    std::fs::remove_file(&path).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    let store = open_store();
+    assert!(store.save_scrub_marks(&marks).is_err() && store.load_scrub_marks().is_empty());
+    assert!(store.list_replicas(None, 1).is_ok());
+}

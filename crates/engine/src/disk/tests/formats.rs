@@ -21,5 +21,6 @@ fn operations_and_rows_keep_their_encoding() {
         .add_root::<SegmentUsage>("table segments")
         .add_root::<Vec<BlobOwner>>("table owners")
         .add_root::<crate::shard::ShardState>("table shards")
+        .add_root::<Vec<crate::ScrubMark>>("scrub")
         .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/target.schema"));
 }

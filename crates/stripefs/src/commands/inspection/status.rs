@@ -13,12 +13,14 @@ use stripefs_node::monitoring::drains::{DrainSummary, format_drains};
 use stripefs_node::monitoring::health::{
     HealthCheck, describe_metadata_outage, get_overall_severity, list_health_checks,
 };
+use stripefs_node::monitoring::scrub::{UnverifiedData, list_unverified_data};
 use stripefs_node::monitoring::servers::{Space, get_state_name};
 use stripefs_protocol::metadata::{
     Activity, ActivityGrouping, ActivityOrder, ClusterStatus, DiskHealth, GetActivity, ListNodes,
     ListUnreadableFiles, MetadataReplicaStatus, NodeStatus, ServerState, ServerStatus, TierStatus,
     UnreadableCause,
 };
+use stripefs_protocol::verification::{ListScrubReports, ReportScrub};
 use stripefs_terminal::output::{escape_text, print_json, print_line};
 use stripefs_terminal::size::format_size;
 
@@ -101,6 +103,7 @@ pub struct Overview {
     pub nodes: Vec<NodeStatus>,
     pub damaged_files: Vec<NamedFile>,
     client_rate: Activity,
+    scrubs: Vec<ReportScrub>,
 }
 
 fn format_health(checks: &[HealthCheck]) -> Vec<String> {
@@ -144,7 +147,15 @@ impl Overview {
             administration.call(request)
         )?;
         let damaged_files = NamedFile::look_up_all(administration, status.data.damaged_files.clone()).await?;
-        Ok(Self { status, nodes, damaged_files, client_rate: activity.total_rate })
+        let scrubs = match administration.fetch_cluster_version().await?.is_current() {
+            true => administration.call(ListScrubReports).await?,
+            false => Vec::new(),
+        };
+        Ok(Self { status, nodes, damaged_files, client_rate: activity.total_rate, scrubs })
+    }
+
+    fn find_oldest_unverified_data(&self) -> Option<UnverifiedData<'_>> {
+        list_unverified_data(&self.status, &self.scrubs).into_iter().next()
     }
 
     fn compute_copy_rate(&self) -> u64 {
@@ -152,11 +163,20 @@ impl Overview {
     }
 
     pub fn convert_to_json(&self) -> Value {
-        let mut document =
-            convert_status(&self.status, &list_health_checks(&self.status), &self.damaged_files);
+        let mut document = convert_status(
+            &self.status,
+            &list_health_checks(&self.status, &self.scrubs),
+            &self.damaged_files,
+        );
         document["space"] = json!(Space::sum_servers(&self.status.servers));
         document["drain"] =
             json!(DrainSummary::sum_servers(&self.status.servers).map(|sum| sum.convert_to_json()));
+        document["oldest_unverified_data"] = json!(self.find_oldest_unverified_data().map(|data| json!({
+            "server": data.server,
+            "target": data.target,
+            "age_seconds": data.age.as_secs(),
+            "scrub_period_seconds": data.period.as_secs(),
+        })));
         document["throughput"] = convert_rate(&self.client_rate);
         document["throughput"]["copied_bytes_per_second"] = self.compute_copy_rate().into();
         document
@@ -203,6 +223,10 @@ impl Overview {
         if let Some(count @ 1..) = data.damaged_file_count.checked_sub(MAX_LISTED_FILE_COUNT as u64) {
             lines.push(format!("  and {count} more; see `stripefs status --list-files`"));
         }
+        let oldest = self.find_oldest_unverified_data();
+        lines.extend(
+            oldest.map(|data| format!("scrub: the oldest unverified data is on {}", data.format_text())),
+        );
         lines.extend(status.tier.iter().map(|TierStatus { location, totals, .. }| {
             format!(
                 "archive: {} files archived, {} released ({}), in {}",
@@ -227,7 +251,8 @@ impl Overview {
     fn format_text(&self) -> String {
         let servers: Vec<_> =
             self.status.servers.iter().filter(|server| server.state != ServerState::Removed).collect();
-        let (mut lines, data_lines) = (format_health(&list_health_checks(&self.status)), self.format_data());
+        let (mut lines, data_lines) =
+            (format_health(&list_health_checks(&self.status, &self.scrubs)), self.format_data());
         lines.extend(self.format_services(&servers));
         let mut drain_lines = format_drains(&servers);
         if drain_lines.len() > MAX_DRAIN_LINE_COUNT {
@@ -307,6 +332,11 @@ mod tests {
                 nodes: Vec::new(),
                 damaged_files: Vec::new(),
                 client_rate: Activity::default(),
+                scrubs: vec![ReportScrub {
+                    server: Default::default(),
+                    period: std::time::Duration::MAX,
+                    unverified_ages: vec![Default::default()],
+                }],
             };
             assert!(overview.format_text().lines().count() <= SCREEN_LINE_COUNT);
 

@@ -44,7 +44,8 @@ fn describe_missing_node(status: &ClusterStatus) -> Option<String> {
     let server = members.find(|server| !server.is_up && is_server_needed(server));
     let server = server.map(|server| format!("storage server {} is down", escape_text(&server.name)));
     // The servers of a new cluster are unknown until they register.
-    let domains = list_health_checks(status).into_iter().find(|check| check.code == TOO_FEW_FAILURE_DOMAINS);
+    let domains =
+        list_health_checks(status, &[]).into_iter().find(|check| check.code == TOO_FEW_FAILURE_DOMAINS);
     // Bytes without an intact copy are never repaired, so waiting for them would not end.
     let is_repairing = |server: &&ServerStatus| {
         server.is_up
@@ -57,7 +58,7 @@ fn describe_missing_node(status: &ClusterStatus) -> Option<String> {
         repairing.map(|server| format!("storage server {} has damaged replicas", escape_text(&server.name)));
     let suspension = status.data.suspension.as_ref().map(|suspension| escape_text(suspension.to_string()));
     let shared_domain =
-        list_health_checks(status).into_iter().find(|check| check.code == FAILURE_DOMAIN_SHARED);
+        list_health_checks(status, &[]).into_iter().find(|check| check.code == FAILURE_DOMAIN_SHARED);
     suspension
         .or(replica)
         .or(server)

@@ -1,6 +1,7 @@
 //! `stripefs mirror`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -11,13 +12,15 @@ use serde_json::json;
 use stripefs_cli_common::connection::{ClusterSelector, retry_query};
 use stripefs_cli_common::location::{FailureCounter, FileAccess, Location};
 use stripefs_cli_common::path_list::{PathArguments, walk_files};
-use stripefs_client::Client;
-use stripefs_layout::{DEFAULT_COPY_COUNT, FileId, ObjectId};
+use stripefs_client::{Administration, Client};
+use stripefs_layout::{DEFAULT_COPY_COUNT, FileId};
 use stripefs_protocol::metadata::{
     Comparison, Discrepancy, ObjectReport, ReplicaReport, ReplicaRole, SetCopyCount, StripingReport,
     VerifyReplica,
 };
-use stripefs_protocol::verification::{VerificationDepth, VerifyCodewords};
+use stripefs_protocol::verification::{
+    CodewordDefect, SharedCodewordSearch, VerificationDepth, VerifyCodewords,
+};
 use stripefs_terminal::output::{join_items, print_diagnostic, print_json, print_line};
 use stripefs_terminal::size::format_size;
 
@@ -117,7 +120,12 @@ struct Verification {
     is_outdated: bool,
 }
 
-async fn verify_object(client: &Client, file: FileId, object: &ObjectReport) -> Result<Verification> {
+async fn verify_object(
+    client: &Client,
+    file: FileId,
+    object: &ObjectReport,
+    depth: VerificationDepth,
+) -> Result<Verification> {
     let (mut result, id, copy_count) = (Verification::default(), object.object, object.copy_count);
     let complete_count = count_complete_members(object);
     if complete_count < copy_count.into() {
@@ -156,42 +164,68 @@ async fn verify_object(client: &Client, file: FileId, object: &ObjectReport) -> 
             _ => format!("{count} ranges {description}, the first at bytes {range:?}"),
         }));
     }
-    verify_codewords(client, file, id, &mut result).await?;
-    Ok(result)
-}
-
-/// Adds one problem for each kind of defect, since a lost shard affects most codewords.
-async fn verify_codewords(
-    client: &Client,
-    file: FileId,
-    object: ObjectId,
-    result: &mut Verification,
-) -> Result<()> {
-    let (mut next_offset, mut defects) = (Some(0), BTreeMap::new());
+    let (mut next_offset, mut defects) = (Some(0), DefectSummary::default());
     while let Some(offset) = next_offset {
-        let request = VerifyCodewords { file, object, offset, depth: VerificationDepth::Content };
+        let request = VerifyCodewords { file, object: id, offset, depth };
         let Some(check) = client.get_administration().call(request).await? else {
             result.is_outdated = true;
             break;
         };
-        for (range, defect) in check.defects {
-            defects.entry(defect).or_insert((range, 0_u64)).1 += 1;
-        }
+        defects.add_defects(check.defects);
         result.coded_bytes += check.checked_bytes;
         next_offset = check.next_offset;
     }
-    result.problems.extend(defects.into_iter().map(|(defect, (range, count))| match count {
-        1 => format!("bytes {range:?}: {defect}"),
-        _ => format!("{count} codewords, the first at bytes {range:?}: {defect}"),
-    }));
-    Ok(())
+    result.problems.extend(defects.describe_problems());
+    Ok(result)
+}
+
+/// The first range and the count of each kind of defect, since a lost shard affects most codewords.
+#[derive(Default)]
+struct DefectSummary(BTreeMap<CodewordDefect, (Range<u64>, u64)>);
+
+impl DefectSummary {
+    fn add_defects(&mut self, defects: Vec<(Range<u64>, CodewordDefect)>) {
+        for (range, defect) in defects {
+            self.0.entry(defect).or_insert((range, 0)).1 += 1;
+        }
+    }
+
+    fn describe_problems(self) -> impl Iterator<Item = String> {
+        self.0.into_iter().map(|(defect, (range, count))| match count {
+            1 => format!("bytes {range:?}: {defect}"),
+            _ => format!("{count} codewords, the first at bytes {range:?}: {defect}"),
+        })
+    }
+}
+
+/// Verifies the shared codewords that [`VerificationDepth::ContentOnce`] has omitted.
+async fn verify_shared_codewords(administration: &Administration, file: FileId) -> Result<Verification> {
+    let (mut search, mut result, mut defects) =
+        (SharedCodewordSearch::new(file), Verification::default(), DefectSummary::default());
+    while let Some(page) = administration.call(search.get_next_request()).await? {
+        search.add_page(page);
+    }
+    let checks = stream::iter(search.into_verifications()).map(|request| administration.call(request));
+    let mut checks = checks.buffered(CONCURRENT_OBJECT_COUNT);
+    while let Some(check) = checks.try_next().await? {
+        result.is_outdated |= check.is_none();
+        defects.add_defects(check.unwrap_or_default().defects);
+    }
+    result.problems.extend(defects.describe_problems());
+    Ok(result)
 }
 
 async fn verify_file(client: &Client, location: &Location, file: FileId, is_json: bool) -> Result<()> {
+    let administration = client.get_administration();
+    let can_search = administration.fetch_cluster_version().await?.is_current();
+    let depth = if can_search { VerificationDepth::ContentOnce } else { VerificationDepth::Content };
     for _ in 0..MAX_ATTEMPT_COUNT {
         let (copy_count, objects) = fetch_objects(client, file).await?;
-        let results = stream::iter(&objects).map(|object| verify_object(client, file, object));
-        let results: Vec<_> = results.buffered(CONCURRENT_OBJECT_COUNT).try_collect().await?;
+        let results = stream::iter(&objects).map(|object| verify_object(client, file, object, depth));
+        let mut results: Vec<_> = results.buffered(CONCURRENT_OBJECT_COUNT).try_collect().await?;
+        if can_search && results.iter().any(|result| result.coded_bytes > 0) {
+            results.push(verify_shared_codewords(&administration, file).await?);
+        }
         let mut problems: Vec<_> =
             results.iter().flat_map(|result| &result.problems).map(String::as_str).collect();
         if results.iter().any(|result| result.is_outdated) {

@@ -38,7 +38,7 @@ impl CodedFile {
     }
 
     /// The first concurrent writes stay inline, and give the file its groups.
-    async fn start_with_groups() -> Self {
+    pub async fn start_with_groups() -> Self {
         let test = Self::start(6, 1).await;
         test.write_record(0, 0).await;
         test.write_records(0).await;

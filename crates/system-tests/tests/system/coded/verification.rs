@@ -11,7 +11,9 @@ use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{FragmentKey, ShardRoute};
 use stripefs_protocol::metadata::{CheckCursor, CheckTarget, InconsistencyKind, ReplicaOwner};
 use stripefs_protocol::storage::{Operation, StorageRequest};
-use stripefs_protocol::verification::{CodewordDefect, VerificationDepth, VerifyCodewords};
+use stripefs_protocol::verification::{
+    CodewordDefect, SharedCodewordSearch, VerificationDepth, VerifyCodewords,
+};
 use stripefs_rpc::{Lane, Transport};
 
 use super::{CodedFile, FRAGMENT_LENGTH, create_pattern};
@@ -27,8 +29,8 @@ enum Damage {
 
 const DAMAGES: [Damage; 3] = [Damage::Deleted, Damage::Corrupt, Damage::Replaced];
 
-fn create_wrong_fragment() -> Payload {
-    Payload::new(create_pattern(99, FRAGMENT_LENGTH))
+fn create_wrong_fragment(length: u64) -> Payload {
+    Payload::new(create_pattern(99, length))
 }
 
 impl CodedFile {
@@ -53,7 +55,9 @@ impl CodedFile {
         let change = match damage {
             Damage::Deleted => ShardChange::Delete(vec![key]),
             Damage::Replaced => {
-                ShardChange::Put { key, writer: FragmentWriter::Sync, data: create_wrong_fragment() }
+                let offsets = disk.locate_fragment(replica, key).unwrap().unwrap();
+                let data = create_wrong_fragment(offsets.end - offsets.start);
+                ShardChange::Put { key, writer: FragmentWriter::Sync, data }
             }
             Damage::Corrupt => {
                 return assert!(
@@ -134,6 +138,46 @@ async fn the_scrub_repairs_parity_that_nothing_reads() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_shared_codeword_whose_first_byte_is_overwritten_is_found_once_and_scrubbed() {
+    let test = CodedFile::start_with_groups().await;
+    test.write_records(1000).await;
+    let references = test.list_references().await;
+    let first_slices =
+        references.iter().filter(|(.., slice)| slice.reference.is_shared && slice.range.start == 0);
+    let (offset, _, slice) = first_slices.max_by_key(|(.., slice)| slice.reference.length).unwrap();
+    test.file.punch_hole(*offset..offset + 1).await.unwrap();
+    test.file.close().await.unwrap();
+    sleep_seconds(600).await;
+
+    let mut search = SharedCodewordSearch::new(test.file.get_id());
+    while let Some(page) = test.client.get_administration().call(search.get_next_request()).await.unwrap() {
+        search.add_page(page);
+    }
+    let [request] = Vec::from_iter(search.into_verifications()).try_into().unwrap();
+    let read_count = Arc::new(Mutex::new(0));
+    for link in &test.cluster.server_links {
+        let read_count = read_count.clone();
+        link.set_interceptor(move |request| {
+            *read_count.lock() +=
+                usize::from(matches!(request, Request::Storage(StorageRequest::ReadFragment(_))));
+            Fault::None
+        });
+    }
+    assert_eq!(test.client.get_administration().call(request).await.unwrap().unwrap().defects, []);
+    assert_eq!(*read_count.lock(), slice.reference.fragments.len());
+
+    let (key, placement) = slice.reference.list_fragments(references[0].1).last().unwrap();
+    let fragment = (test.get_shard(placement.shard).await, key);
+    let expected = test.read_stored_fragment(&fragment);
+    test.inject_damage(&fragment, Damage::Replaced);
+    sleep_seconds(3100).await;
+    assert!(
+        test.read_stored_fragment(&fragment) == expected,
+        "the scrub has not replaced the parity fragment"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_of_a_corrupt_fragment_starts_its_repair() {
     let test = CodedFile::start(6, 1).await;
     let data = test.write_units(1, 3).await;
@@ -209,7 +253,8 @@ async fn parity_that_a_client_has_miscomputed_is_found_and_rewritten() {
         let Operation::WriteReference { slice, .. } = &mut write.operation else {
             panic!("expected a reference")
         };
-        Arc::make_mut(&mut slice.reference).fragments[4].checksum = create_wrong_fragment().checksum;
+        Arc::make_mut(&mut slice.reference).fragments[4].checksum =
+            create_wrong_fragment(FRAGMENT_LENGTH).checksum;
         let (key, placement) =
             slice.reference.list_fragments(test.list_references().await[0].1).last().unwrap();
         test.inject_damage(&(test.get_shard(placement.shard).await, key), Damage::Replaced);
