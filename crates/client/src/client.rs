@@ -171,15 +171,24 @@ impl Client {
         self.context.close_session().await
     }
 
-    /// Adds what the objects of a file with writers know.
+    /// Adds what the objects of a file with writers know. The result is exact unless one of them is lost.
     pub(crate) async fn complete_attributes(&self, attributes: Attributes) -> Result<Attributes> {
         if attributes.is_exact || attributes.kind != FileKind::Regular {
             return Ok(attributes);
         }
         let file = attributes.file;
+        let stored = attributes.clone();
         let query = async {
             OpenFile::fetch_for_query(&self.context, file).await?.complete_attributes(attributes).await
         };
-        Box::pin(self.context.get_exact_attributes(file, query)).await
+        match Box::pin(self.context.get_exact_attributes(file, query)).await {
+            Err(Error::Metadata(stripefs_protocol::metadata::MetadataError::ObjectLost { .. })) => {
+                let estimate = async {
+                    OpenFile::fetch_for_query(&self.context, file).await?.estimate_attributes(stored).await
+                };
+                Box::pin(estimate).await
+            }
+            result => result,
+        }
     }
 }

@@ -243,6 +243,12 @@ impl File {
         self.get_handle().is_ok_and(|handle| handle.file.has_many_writers())
     }
 
+    /// Returns a size that the file has reached, if an object was lost before the file was sealed. Only that object knew the
+    /// exact size, so appends, and reads that end after this one, fail.
+    pub fn get_size_lower_bound(&self) -> Option<u64> {
+        self.get_handle().ok()?.file.get_size_lower_bound()
+    }
+
     /// Returns whether a read would start a restore from the archive tier.
     #[doc(hidden)]
     pub async fn is_released(&self) -> Result<bool> {

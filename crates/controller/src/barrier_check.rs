@@ -1,7 +1,7 @@
 //! Keeps a sealed file sealed while one of its objects cannot commit a generation.
 //!
-//! A committed barrier cannot be undone. If that object never returns, it would make the other objects unreadable and
-//! the archive copy dirty, although the call that began it has failed.
+//! A committed barrier cannot be undone. If that object never returns, the file would lose its exact size and its clean
+//! archive copy, although the call that began the barrier has failed.
 
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState};
 use stripefs_layout::FileId;
@@ -32,7 +32,14 @@ pub(crate) fn check_barrier(
 ) -> Result<(), MetadataError> {
     let has_clean_copy = record.get_clean_copy().is_some();
     if !has_clean_copy && record.seal_state != SealState::Sealed {
-        return Ok(());
+        // The record would have to keep each truncate for the return of that object.
+        let lost = record.list_current_objects().find(|object| object.is_lost());
+        return match (lost, cause) {
+            (Some(object), BarrierCause::Truncate { .. }) => {
+                Err(MetadataError::ObjectLost { file, object: object.id })
+            }
+            _ => Ok(()),
+        };
     }
     // Lost frozen objects are freed after their fill, which a truncate to 0 ends.
     let needs_frozen_objects =

@@ -1,7 +1,7 @@
 //! Tells clients and storage servers where a file's objects and shards are.
 
 use stripefs_controller_state::record::{
-    FileRecord, GroupRecord, ObjectRecord, SealState, ShardLocation, ShardRecord,
+    FileRecord, GroupRecord, ObjectHealth, ObjectRecord, SealState, ShardLocation, ShardRecord,
 };
 use stripefs_layout::SessionId;
 use stripefs_planning::cluster::ClusterMap;
@@ -10,13 +10,17 @@ use stripefs_protocol::coding::{CodingGroup, ShardRoute};
 use stripefs_protocol::metadata::Route;
 use stripefs_protocol::object::ReplicaLocation;
 
-/// The damaged range that stands for an object whose primary has found no source for the versions that it lacks.
-pub const UNREADABLE_OBJECT: std::ops::Range<u64> = 0..1;
+/// With this damaged range, cluster version 4 marks an object that is lost or whose primary has found no source.
+pub const VERSION_4_UNREADABLE_RANGE: std::ops::Range<u64> = 0..1;
 
-/// Returns whether only incomplete members remain, and have found that they cannot complete each other.
+/// Returns whether only incomplete replicas remain, and have found that they cannot complete each other.
 pub fn is_history_lost(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
     let mut remaining = object.replicas.iter().filter(|replica| !cluster.is_lost(replica.target));
-    object.damaged_ranges.contains(&UNREADABLE_OBJECT)
+    let is_marked = object.damage.ranges.contains(&VERSION_4_UNREADABLE_RANGE);
+    if object.damage.health == ObjectHealth::Partial {
+        return remaining.all(|replica| !replica.is_complete);
+    }
+    (object.is_lost() || is_marked)
         && (object.is_activated || is_object_lost(cluster, object))
         && remaining.all(|replica| {
             !replica.is_complete
@@ -32,7 +36,7 @@ pub fn build_route(cluster: &ClusterMap, object: &ObjectRecord) -> Route {
         object: object.id,
         epoch: object.get_epoch(),
         primary: cluster.get_location(object.get_primary()),
-        is_damaged: !object.damaged_ranges.is_empty(),
+        is_damaged: !object.damage.is_empty(),
         is_lost: is_object_lost || is_history_lost,
         has_partial_copy: is_history_lost && !is_object_lost,
         is_full: false,

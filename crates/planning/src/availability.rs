@@ -40,7 +40,7 @@ pub fn count_repeated_members(cluster: &ClusterMap, record: &FileRecord) -> u64 
 /// every object.
 pub fn count_unrepairable_objects(cluster: &ClusterMap, record: &FileRecord) -> u64 {
     let objects = record.objects.iter().filter(|object| {
-        !object.damaged_ranges.is_empty()
+        !object.damage.is_empty()
             && (object.is_degraded(record.get_object_copy_count(object))
                 || object.list_copies().any(|copy| is_offline(cluster, copy.target)))
     });

@@ -1,8 +1,8 @@
 //! Chooses an object's next write set after a failure, a restart or a return.
 
 use stripefs_controller_state::command::object::{MemberChoice, Reconfiguration};
-use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica, WriteSet};
-use stripefs_layout::{ReplicaId, TargetId};
+use stripefs_controller_state::record::{FileRecord, ObjectHealth, ObjectRecord, Replica, WriteSet};
+use stripefs_layout::{Epoch, ReplicaId, TargetId};
 
 use super::placement::{Candidates, Load};
 use crate::cluster::{ClusterMap, LINK_FAILURE_TTL_TICKS, SpaceDefect};
@@ -24,6 +24,10 @@ pub struct ObjectFailures {
     /// Somebody cannot reach the primary, although its server is alive.
     pub needs_other_primary: bool,
     pub needs_epoch: bool,
+    /// A client has failed to reach the primary.
+    pub has_waiting_client: bool,
+    /// The read-only write sets that need no fence; see [`list_ended_epochs`].
+    pub ended_epochs: Vec<Epoch>,
     /// The space that a replica of the object needs.
     pub stored_bytes: u64,
 }
@@ -82,6 +86,16 @@ pub fn list_unfenced_write_sets<'a>(
     })
 }
 
+/// Returns the epochs of the read-only write sets whose disks have all stopped serving. Such a disk answers no fence. As
+/// after its loss, the saved history has the tail that reads have seen.
+pub fn list_ended_epochs(cluster: &ClusterMap, object: &ObjectRecord) -> Vec<Epoch> {
+    let has_ended = |write_set: &&WriteSet| {
+        write_set.is_read_only()
+            && object.list_replicas(write_set).all(|member| cluster.has_stopped_serving(member.target))
+    };
+    list_unfenced_write_sets(cluster, object).filter(has_ended).map(|write_set| write_set.epoch).collect()
+}
+
 /// Returns whether no epoch can be activated, because a write set has only lost or rolled-back disks.
 pub fn is_object_lost(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
     list_unfenced_write_sets(cluster, object).any(|write_set| {
@@ -107,11 +121,12 @@ impl FailoverPlanner<'_> {
     ) -> Option<Reconfiguration> {
         let cluster = self.cluster;
         let can_activate = list_unfenced_write_sets(cluster, object).all(|write_set| {
-            object.list_replicas(write_set).any(|replica| {
-                cluster.is_reachable(replica.target)
-                    && cluster.is_reliable(replica.target, write_set.epoch)
-                    && (write_set.is_read_only() || !failures.missing.contains(&replica.id))
-            })
+            failures.ended_epochs.contains(&write_set.epoch)
+                || object.list_replicas(write_set).any(|replica| {
+                    cluster.is_reachable(replica.target)
+                        && cluster.is_reliable(replica.target, write_set.epoch)
+                        && (write_set.is_read_only() || !failures.missing.contains(&replica.id))
+                })
         });
         if !can_activate {
             return None;
@@ -192,16 +207,21 @@ impl FailoverPlanner<'_> {
     }
 
     /// Returns whether a read-only `draft` is useful. Later epochs must fence it, so a copy that is still catching up
-    /// does not take over from a complete one that may return.
+    /// does not take over from a complete one that may return, and a partial copy does so only for a waiting client.
     fn can_serve_reads(&self, draft: &Draft) -> bool {
         let object = draft.object;
+        let has_ended = draft.failures.ended_epochs.contains(&object.get_epoch())
+            || (object.write_set.is_read_only()
+                && object.list_members().all(|member| self.cluster.is_lost(member.target)));
         // A copy that was rebuilt from a damaged one never becomes complete.
         let may_be_partial = !object
             .replicas
             .iter()
-            .any(|replica| replica.is_complete && !self.cluster.is_lost(replica.target));
+            .any(|replica| replica.is_complete && !self.cluster.is_lost(replica.target))
+            || (object.damage.health == ObjectHealth::Partial && draft.failures.has_waiting_client);
         self.has_whole_history(draft)
             || (may_be_partial && draft.kept.iter().any(|replica| object.is_member(replica.id)))
+            || (has_ended && draft.kept.iter().any(|replica| !replica.is_replacement))
     }
 
     /// Returns whether `target` can be in one write set with `peers`.

@@ -25,10 +25,6 @@ impl MovePlan {
 
 /// Returns whether `intent` has a placement that excludes `target`.
 pub(crate) fn is_misplaced(cluster: &ClusterMap, intent: &MigrationIntent, target: TargetId) -> bool {
-    intent.get_placement().is_some_and(|placement| {
-        let is_listed =
-            placement.servers.is_empty() || placement.servers.contains(&cluster.get_server_id(target));
-        let is_in_pool = placement.pool.is_none() || placement.pool == cluster.get_server(target).record.pool;
-        !(is_listed && is_in_pool)
-    })
+    let (id, server) = (cluster.get_server_id(target), &cluster.get_server(target).record);
+    intent.get_placement().is_some_and(|placement| !server.is_within(id, placement))
 }

@@ -57,6 +57,9 @@ pub fn plan_moves(
     let classify_replica = |object: &ObjectRecord, replica: &Replica| match record.migration {
         Some(_) => lacks_destination(cluster, intent, object, replica).then_some(true),
         None if is_drain => cluster.is_draining(replica.target).then_some(true),
+        None if matches!(intent.kind, MigrationKind::Return(_)) => {
+            is_misplaced(cluster, intent, replica.target).then_some(true)
+        }
         None if !intent.get_planned_moves().is_empty() => find_planned(replica.id).map(|_| false),
         None => Some(is_misplaced(cluster, intent, replica.target)),
     };

@@ -140,6 +140,7 @@ impl<'a> ShardPlanner<'a> {
             }
             MigrationKind::Drain => cluster.is_draining(shard.location.target).then_some(true),
             MigrationKind::Rebalance(_) => find_planned(shard).map(|_| false),
+            MigrationKind::Return(_) => is_misplaced(cluster, intent, shard.location.target).then_some(true),
             _ => Some(is_misplaced(cluster, intent, shard.location.target)),
         };
         let shards = record.list_live_shards();

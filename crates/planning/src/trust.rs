@@ -4,9 +4,8 @@ use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica, Targe
 use stripefs_layout::{Epoch, ReplicaId, TargetId};
 use stripefs_protocol::metadata::ServerState;
 use stripefs_protocol::object::DiskTrust;
-use stripefs_protocol::timing::READ_ONLY_LEASE;
 
-use crate::cluster::{ClusterMap, count_ticks};
+use crate::cluster::{ClusterMap, LEASE_END_TICKS};
 use crate::failover::{is_object_lost, list_unfenced_write_sets};
 
 fn is_unproven(cluster: &ClusterMap, target: TargetId, write_set: &WriteSet) -> bool {
@@ -90,13 +89,11 @@ pub fn awaits_survivor_heartbeat(cluster: &ClusterMap, object: &ObjectRecord) ->
 /// Returns whether a read-only write set that the next epoch does not fence may still serve reads, from a process that
 /// has not learned of its removal or replacement.
 pub fn awaits_read_only_lease(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
-    // The margin covers the clock rates, and a page lease that began at the end.
-    const WAIT_TICKS: u64 = count_ticks(READ_ONLY_LEASE) * 3 / 2;
     let may_serve_reads = |member: &Replica| {
         cluster
             .get_server(member.target)
             .superseded_process_tick
-            .is_some_and(|tick| cluster.tick < tick + WAIT_TICKS)
+            .is_some_and(|tick| cluster.tick < tick + LEASE_END_TICKS)
     };
     object.prior_write_sets.iter().chain([&object.write_set]).any(|write_set| {
         write_set.is_read_only()

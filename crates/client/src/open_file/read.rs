@@ -6,13 +6,14 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use stripefs_coding::ByteChain;
 use stripefs_layout::{ObjectId, Piece};
+use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::storage::{Read, ReadResponse};
 use stripefs_rpc::Lane;
 
 use super::coded_read::ReferenceFailures;
 use super::view::LayoutView;
 use super::{MAX_CONCURRENT_PIECE_COUNT, OpenFile};
-use crate::Result;
+use crate::{Error, Result};
 
 /// A [`ReadResponse`] with the bytes of its references.
 pub(super) struct ObjectData {
@@ -147,7 +148,11 @@ impl OpenFile {
             // If no other object is longer now, none was at the time of the read.
             let snapshot = tokio::select! {
                 biased;
-                snapshot = self.query_whole_records() => snapshot?,
+                snapshot = self.query_whole_records() => match snapshot {
+                    Err(Error::Metadata(MetadataError::ObjectLost { .. }))
+                        if Box::pin(self.query_lower_bounds()).await?.size >= range.end => return Ok(None),
+                    snapshot => snapshot?,
+                },
                 // A snapshot of the next generation would only shorten the time in which the read can be repeated.
                 () = self.wait_for_view(|current| current.get_generation() != view.get_generation()) => return Ok(None),
             };

@@ -9,7 +9,7 @@ use stripefs_protocol::storage::{StatObject, StatResponse};
 use stripefs_rpc::Lane;
 
 use super::OpenFile;
-use super::view::LayoutView;
+use super::view::{LayoutView, ObjectView};
 use crate::Result;
 
 pub(super) const MAX_CONCURRENT_STAT_COUNT: usize = 256;
@@ -55,7 +55,7 @@ impl OpenFile {
     async fn join_snapshot_round(self: Arc<Self>) -> Result<Arc<Snapshot>> {
         let query = async {
             loop {
-                if let Some(snapshot) = self.stat_objects().await? {
+                if let Some(snapshot) = self.stat_objects(false).await? {
                     return Ok(Arc::new(snapshot));
                 }
             }
@@ -63,23 +63,54 @@ impl OpenFile {
         self.snapshots.run(query).await
     }
 
+    /// Returns lower bounds of the size and times, from the objects that are not lost.
+    pub(super) async fn query_lower_bounds(self: &Arc<Self>) -> Result<Snapshot> {
+        loop {
+            if let Some(snapshot) = self.stat_objects(true).await? {
+                return Ok(snapshot);
+            }
+        }
+    }
+
+    /// Like [`Self::complete_attributes`] for a file with a lost object. The result stays inexact.
+    pub(crate) async fn estimate_attributes(self: &Arc<Self>, attributes: Attributes) -> Result<Attributes> {
+        let snapshot = self.query_lower_bounds().await?;
+        let LayoutView { layout, objects, .. } = &*snapshot.view;
+        let lost_objects = objects.iter().filter(|object| object.has_no_copy());
+        let mut lost_stripes =
+            lost_objects.filter_map(|object| layout.find_stripe(object.route.object)).peekable();
+        // A program that reads exactly `size` bytes must get an error, instead of a copy that may be short.
+        let hides_loss = lost_stripes.peek().is_some()
+            && lost_stripes.all(|stripe| stripe.find_owned_range(0..snapshot.size).is_none());
+        let size = snapshot.size + u64::from(hides_loss);
+        Ok(Attributes { size, is_exact: false, ..snapshot.complete_attributes(attributes) })
+    }
+
+    /// Returns the known part of the size, if the last layout shows that a lost object hides the rest.
+    pub(crate) fn get_size_lower_bound(&self) -> Option<u64> {
+        let view = self.get_view();
+        (!view.is_sealed && view.objects.iter().any(ObjectView::has_no_copy)).then(|| view.get_known_size())
+    }
+
     /// Returns `None` if the generation has changed.
-    async fn stat_objects(self: &Arc<Self>) -> Result<Option<Snapshot>> {
+    async fn stat_objects(self: &Arc<Self>, omits_lost_objects: bool) -> Result<Option<Snapshot>> {
         let view = self.get_view();
         if view.objects.is_empty() {
             // No object could refuse an old generation, so only the metadata service can confirm it.
             let view = self.fetch_view(None).await?;
             return Ok(view.objects.is_empty().then(|| Snapshot::new(view, Vec::new())));
         }
-        let mut objects = Vec::with_capacity(view.objects.len());
-        let mut replies = stream::iter(0..view.objects.len())
-            .map(|index| self.stat_object(&view, view.objects[index].route.object))
+        let queried = view.objects.iter().filter(|object| !(omits_lost_objects && object.has_no_copy()));
+        let ids = Vec::from_iter(queried.map(|object| object.route.object));
+        let (object_count, mut objects) = (ids.len(), Vec::with_capacity(ids.len()));
+        let mut replies = stream::iter(ids)
+            .map(|object| self.stat_object(&view, object))
             .buffer_unordered(MAX_CONCURRENT_STAT_COUNT);
         // Stopping at an outdated reply would restart the timeout of an unreachable object.
         while let Some(reply) = replies.next().await {
             objects.extend(reply?);
         }
-        Ok((objects.len() == view.objects.len()).then(|| Snapshot::new(view.clone(), objects)))
+        Ok((objects.len() == object_count).then(|| Snapshot::new(view.clone(), objects)))
     }
 
     pub(super) async fn stat_object(

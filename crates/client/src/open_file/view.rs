@@ -28,6 +28,10 @@ pub(super) struct ObjectView {
 }
 
 impl ObjectView {
+    pub(super) fn has_no_copy(&self) -> bool {
+        self.route.is_lost && !self.route.has_partial_copy
+    }
+
     pub(super) fn get_recent_sequence(&self, now: BootTime) -> Option<Sequence> {
         let (sequence, time) = (*self.committed_sequence.lock())?;
         (now - time < SEQUENCE_LIFETIME).then_some(sequence)
@@ -114,8 +118,7 @@ impl LayoutView {
 
     /// Returns whether the file is sealed, and has an object that answers no request.
     pub(super) fn is_sealed_with_lost_object(&self) -> bool {
-        self.is_sealed
-            && self.objects.iter().any(|object| object.route.is_lost && !object.route.has_partial_copy)
+        self.is_sealed && self.objects.iter().any(ObjectView::has_no_copy)
     }
 
     pub(super) fn list_shards(&self) -> impl Iterator<Item = &ShardRoute> {

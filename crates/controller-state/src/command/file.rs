@@ -68,8 +68,7 @@ pub enum FileChange {
     LimitNewWriteSets(u8),
     /// Follows the `PrepareWrite` of a sealed file, whose record has the modification time. The objects forget theirs.
     ClearWriteTimes,
-    /// Every object of a sealed file has committed this generation, except the lost ones. Their disks may return with old
-    /// modification times, so the last pending change stays in the record.
+    /// Every object has committed this generation, except the lost ones.
     ConfirmPartialGeneration(Generation),
 }
 
@@ -112,9 +111,7 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
                 confirm_generation(&mut update, generation, totals);
             }
             FileChange::ConfirmPartialGeneration(generation) => {
-                let last_change = update.record.pending_changes.pop();
-                update.record.confirm_generation(generation);
-                update.record.pending_changes.extend(last_change);
+                update.record.confirm_partial_generation(generation)
             }
             FileChange::Object { object, epoch, change } => {
                 object::apply_change(&mut update, object, epoch, change, command.now)?;
@@ -194,7 +191,7 @@ pub fn allocate_components(
                 is_activated: false,
                 prior_write_sets: Vec::new(),
                 failover_time: None,
-                damaged_ranges: Vec::new(),
+                damage: Default::default(),
                 freeze: None,
             });
         }

@@ -9,7 +9,7 @@ use stripefs_layout::{Epoch, ObjectId, ReplicaId, TargetId, Timestamp};
 use crate::UpdateError;
 use crate::error::check_condition;
 use crate::record::{
-    AccessMode, FileRecord, FileUpdate, ObjectRecord, Replica, Role, TargetMembership, WriteSet,
+    AccessMode, FileRecord, FileUpdate, ObjectHealth, ObjectRecord, Replica, Role, TargetMembership, WriteSet,
 };
 
 /// Further damage in an object is found again once these ranges are repaired.
@@ -42,6 +42,10 @@ pub enum ObjectChange {
     ClearDamage(Range<u64>),
     /// Like `Reconfigure`, which refuses a read-only write set unless the file is sealed.
     ReconfigureReadOnly(Reconfiguration),
+    SetHealth(ObjectHealth),
+    /// Like `ReconfigureReadOnly`, but needs no fence of the read-only write sets with these epochs. Their servers have
+    /// reported that all of their disks have failed, and their leases have ended.
+    ReconfigureWithoutFence(Reconfiguration, Vec<Epoch>),
 }
 
 impl From<Reconfiguration> for ObjectChange {
@@ -68,7 +72,11 @@ pub fn apply_change(
     now: Timestamp,
 ) -> Result<(), UpdateError> {
     let is_immutable = update.record.is_immutable();
-    let permits_read_only = is_immutable || matches!(change, ObjectChange::ReconfigureReadOnly(_));
+    let permits_read_only = is_immutable || !matches!(change, ObjectChange::Reconfigure(_));
+    let ended_epochs = match &change {
+        ObjectChange::ReconfigureWithoutFence(_, epochs) => epochs.clone(),
+        _ => Vec::new(),
+    };
     let object = get_object_in_epoch(&mut update.record, object, epoch)?;
     match change {
         ObjectChange::RecordActivation { complete_replicas } => {
@@ -93,7 +101,9 @@ pub fn apply_change(
                 (replica.is_complete, replica.is_replacement) = (true, false);
             }
         }
-        ObjectChange::Reconfigure(plan) | ObjectChange::ReconfigureReadOnly(plan) => {
+        ObjectChange::Reconfigure(plan)
+        | ObjectChange::ReconfigureReadOnly(plan)
+        | ObjectChange::ReconfigureWithoutFence(plan, _) => {
             check_condition(permits_read_only || !plan.is_read_only, "the file is no longer sealed")?;
             let mut members = Vec::new();
             for choice in plan.members {
@@ -125,16 +135,20 @@ pub fn apply_change(
                 (true, true) => AccessMode::Sealed,
                 (true, false) => AccessMode::Provisional,
             };
+            let needs_fence =
+                |prior: &WriteSet| !(prior.is_read_only() && ended_epochs.contains(&prior.epoch));
+            object.prior_write_sets.retain(needs_fence);
             start_epoch(update.transaction, object, WriteSet { epoch, members, mode })?;
+            object.prior_write_sets.retain(needs_fence);
         }
         ObjectChange::AddDamage(range) => {
-            if object.damaged_ranges.len() < MAX_DAMAGED_RANGE_COUNT
-                && !object.damaged_ranges.contains(&range)
+            if object.damage.ranges.len() < MAX_DAMAGED_RANGE_COUNT && !object.damage.ranges.contains(&range)
             {
-                object.damaged_ranges.push(range);
+                object.damage.ranges.push(range);
             }
         }
-        ObjectChange::ClearDamage(range) => object.damaged_ranges.retain(|damaged| *damaged != range),
+        ObjectChange::ClearDamage(range) => object.damage.ranges.retain(|damaged| *damaged != range),
+        ObjectChange::SetHealth(health) => object.damage.health = health,
     }
     Ok(())
 }
@@ -165,7 +179,12 @@ fn drop_ended_read_only_sets(view: &dyn View, object: &mut ObjectRecord) -> Resu
     for prior in std::mem::take(&mut object.prior_write_sets) {
         let members = object.list_replicas(&prior).map(|member| TargetMembership::load(view, member.target));
         let members: Vec<_> = members.collect::<Result<_, _>>()?;
-        if prior.needs_fence(members.iter().map(|member| (&member.target, &member.server))) {
+        let needs_version_4_fence = prior.mode == AccessMode::Sealed
+            && members.iter().all(|member| member.is_unchanged_since(prior.epoch))
+            && !crate::get_cluster_version(view)?.is_current();
+        if needs_version_4_fence
+            || prior.needs_fence(members.iter().map(|member| (&member.target, &member.server)))
+        {
             object.prior_write_sets.push(prior);
         }
     }

@@ -59,6 +59,8 @@ pub enum ShardChange {
     SuspendMove(ShardId),
     /// An aborted migration no longer waits for this shard's move back. The shard keeps its sync and its sources.
     DetachReturn(ShardId),
+    /// A synced shard of the running migration forgets its lost sources. Without its origin, its move is final.
+    DropLostSources(ShardId),
 }
 
 pub fn apply_change(update: &mut FileUpdate, change: ShardChange) -> Result<(), UpdateError> {
@@ -102,6 +104,7 @@ pub fn apply_change(update: &mut FileUpdate, change: ShardChange) -> Result<(), 
         ShardChange::DetachReturn(id) => {
             get_shard(update, id)?.movement.take_if(|movement| *movement == Movement::Back);
         }
+        ShardChange::DropLostSources(id) => drop_lost_sources(update, id)?,
         ShardChange::Finish(sync) => finish_sync(update, sync)?,
         ShardChange::RecordCodedBytes(bytes) => update.record.striping.coded_bytes = bytes,
     }
@@ -205,6 +208,23 @@ pub(crate) fn load_unchanged_target(
     let membership = TargetMembership::load(update.transaction, target)?;
     check_condition(membership.is_unchanged_since(epoch), "a shard's server has registered since its fence")?;
     Ok(membership)
+}
+
+fn drop_lost_sources(update: &mut FileUpdate, id: ShardId) -> Result<(), UpdateError> {
+    let mut shard = get_shard(update, id)?.clone();
+    check_condition(shard.sync.is_none(), "a shard is not synced")?;
+    load_unchanged_target(update, shard.location.target, shard.epoch)?;
+    for source in std::mem::take(&mut shard.sources) {
+        if !TargetMembership::load(update.transaction, source.target)?.is_lost() {
+            shard.sources.push(source);
+        }
+    }
+    if shard.get_origin().is_some_and(|origin| !shard.list_locations().any(|location| location == origin)) {
+        (shard.movement, shard.sources) = (None, Vec::new());
+    }
+    *get_shard(update, id)? = shard;
+    update.raise_generation();
+    Ok(())
 }
 
 fn finish_sync(update: &mut FileUpdate, sync: FinishedSync) -> Result<(), UpdateError> {

@@ -19,7 +19,8 @@ pub(super) fn abort_migration(
     now: Timestamp,
 ) -> Result<(), UpdateError> {
     if !update.record.queued_migrations.contains(&id) {
-        check_condition(get_unswapped_migration(&mut update.record)?.id == id, "the migration has ended")?;
+        let migration = get_unswapped_migration(&mut update.record)?.clone();
+        check_condition(migration.id == id, "the migration has ended")?;
         leave_mirror(update)?;
         for replica in update.record.objects.iter_mut().flat_map(|object| &mut object.replicas) {
             replica.role = match replica.role {
@@ -28,6 +29,7 @@ pub(super) fn abort_migration(
                 role => role,
             };
         }
+        super::placement::queue_return(update, &migration.intent)?;
         super::shards::return_shards(update)?;
         if update.record.is_aborting() {
             super::update_report(update, id, |report| report.phase = MigrationPhase::Reverting { reason })?;

@@ -1,4 +1,4 @@
-//! Follows a migration's phase, and finishes it once the swap is active on all objects.
+//! Follows a migration's phase, and finishes it once the swap is active on all objects that are not lost.
 //!
 //! The sources are then freed like any other standby replica, except that their deletion waits for older
 //! layout locks.
@@ -27,7 +27,7 @@ pub fn update_phase(update: &mut FileUpdate, now: Timestamp) -> Result<(), Store
     }
     let phase = match migration.swap_generation {
         Some(generation)
-            if record.objects.iter().all(|object| object.is_activated)
+            if record.objects.iter().all(|object| object.is_activated || object.is_lost())
                 && (record.objects.is_empty() || record.confirmed_generation >= generation) =>
         {
             return end_migration(update, id, MigrationPhase::Finished, now);

@@ -10,8 +10,10 @@ pub mod activate;
 pub mod backing;
 pub mod begin;
 pub mod mirror;
+mod placement;
 pub mod queue;
 pub mod restripe;
+pub mod selection;
 mod shards;
 pub mod swap;
 

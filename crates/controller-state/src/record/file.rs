@@ -179,14 +179,23 @@ impl FileRecord {
         self.pending_changes.retain(|change| change.generation > generation);
     }
 
+    /// Keeps what the lost objects lack, since their disks may return. The last change clears their times.
+    pub fn confirm_partial_generation(&mut self, generation: Generation) {
+        self.confirmed_generation = self.confirmed_generation.max(generation);
+        let last_change = self.pending_changes.pop();
+        self.pending_changes.retain(|change| {
+            change.generation > generation || change.truncate_offset.or(change.backing_length).is_some()
+        });
+        self.pending_changes.extend(last_change);
+    }
+
     /// Returns whether clients may get the layout, given that every object has committed `committed`.
     pub fn is_in_effect(&self, committed: Generation) -> bool {
         self.seal_state != SealState::Sealing
             && self.confirmed_generation.max(committed) >= self.barrier_generation
     }
 
-    /// No client writes to a sealed file, and a returned disk gets the generation before it serves. So a lost object
-    /// must not make the others unreadable, unless the record has to keep a truncate for it.
+    /// Returns whether cluster version 4 confirms generations without the lost objects. Later versions always do.
     pub fn can_omit_lost_objects(&self) -> bool {
         self.seal_state == SealState::Sealed
             && self
@@ -216,7 +225,7 @@ impl FileRecord {
     }
 
     pub fn is_damaged(&self) -> bool {
-        self.objects.iter().any(|object| !object.damaged_ranges.is_empty())
+        self.objects.iter().any(|object| !object.damage.is_empty())
     }
 
     /// Returns whether a new leader must find the file. Queued migrations have their own index.

@@ -41,6 +41,8 @@ pub enum MigrationKind {
         cause: RepackCause,
         placement: Placement,
     },
+    /// Moves only the replicas that an aborted migration has left outside this placement, which is the file's.
+    Return(Placement),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +77,7 @@ impl MigrationIntent {
             }
             MigrationKind::Rebalance(_) => MigrationCause::Rebalance,
             MigrationKind::Migrate(_)
+            | MigrationKind::Return(_)
             | MigrationKind::Restripe { .. }
             | MigrationKind::Repack { cause: RepackCause::Migration, .. } => MigrationCause::Manual,
             MigrationKind::Repack { .. } => MigrationCause::Repack,
@@ -87,6 +90,7 @@ impl MigrationIntent {
     pub fn get_placement(&self) -> Option<&Placement> {
         match &self.kind {
             MigrationKind::Migrate(placement)
+            | MigrationKind::Return(placement)
             | MigrationKind::Restripe { placement, .. }
             | MigrationKind::Repack { placement, .. } => {
                 Some(placement).filter(|placement| **placement != Placement::default())

@@ -119,7 +119,7 @@ mod tests {
             is_activated: true,
             prior_write_sets: Vec::new(),
             failover_time: None,
-            damaged_ranges: Vec::new(),
+            damage: Default::default(),
             freeze: None,
         });
         record

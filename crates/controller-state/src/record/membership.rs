@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, View};
-use stripefs_layout::{Epoch, ServerId, TargetId};
+use stripefs_layout::{Epoch, Placement, ServerId, TargetId};
 use stripefs_protocol::metadata::{ServerState, SlowdownBudget, TargetUsage};
 
 use super::tables::{SERVERS, TARGETS};
@@ -29,6 +29,12 @@ pub struct ServerRecord {
 impl ServerRecord {
     /// A restore of the metadata gives this name to a removed server that stands for no machine.
     pub const PLACEHOLDER_NAME: &str = "(lost)";
+
+    /// Returns whether `placement` includes this server, which has `id`.
+    pub fn is_within(&self, id: ServerId, placement: &Placement) -> bool {
+        (placement.servers.is_empty() || placement.servers.contains(&id))
+            && (placement.pool.is_none() || placement.pool == self.pool)
+    }
 
     pub fn is_placeholder(&self) -> bool {
         self.state == ServerState::Removed && self.name == Self::PLACEHOLDER_NAME
@@ -61,6 +67,10 @@ impl TargetMembership {
         let target = TARGETS.get_row(view, &id)?.ok_or_else(describe_absence)?;
         let server = SERVERS.get_row(view, &target.server)?.ok_or_else(describe_absence)?;
         Ok(Self { target, server })
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.target.is_lost || self.server.state == ServerState::Removed
     }
 
     pub fn accepts_replicas(&self, allows_draining: bool) -> bool {

@@ -2,6 +2,7 @@
 
 pub mod archive;
 mod backing;
+mod damage;
 mod file;
 pub mod freed;
 mod intent;
@@ -17,6 +18,7 @@ pub mod tables;
 mod update;
 
 pub use backing::*;
+pub use damage::*;
 pub use file::*;
 pub use intent::*;
 pub use label::*;

@@ -1,13 +1,11 @@
 //! The record of one object: its replicas and its configuration.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{Epoch, FileId, ObjectId, ReplicaId, Stripe, Timestamp};
 use stripefs_protocol::metadata::ServerState;
 use stripefs_protocol::object::ObjectIdentity;
 
-use super::{Freeze, Replica, ServerRecord, TargetRecord};
+use super::{Damage, Freeze, ObjectHealth, Replica, ServerRecord, TargetRecord};
 
 /// Format version 1 has a Boolean here, which encodes like the first two variants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,8 +38,10 @@ impl WriteSet {
     ) -> bool {
         match self.mode {
             AccessMode::ReadWrite => true,
-            // A registration has stopped its reads.
-            AccessMode::Sealed => members.all(|(_, server)| server.registration <= self.epoch),
+            // A registration or the loss of a disk has stopped its reads.
+            AccessMode::Sealed => {
+                members.all(|(target, server)| server.registration <= self.epoch && !target.is_lost)
+            }
             // Reads have seen its tail, which the history must include as long as any disk has it.
             AccessMode::Provisional => members.any(|(target, server)| {
                 !target.is_lost && server.state != ServerState::Removed && target.rollback_epoch <= self.epoch
@@ -64,8 +64,8 @@ pub struct ObjectRecord {
     pub prior_write_sets: Vec<WriteSet>,
     /// When the oldest replacement joined the write set.
     pub failover_time: Option<Timestamp>,
-    /// Bytes of which no intact copy is known.
-    pub damaged_ranges: Vec<Range<u64>>,
+    #[serde(rename = "damaged_ranges")]
+    pub damage: Damage,
     pub freeze: Option<Freeze>,
 }
 
@@ -132,6 +132,10 @@ impl ObjectRecord {
         self.write_set.mode == AccessMode::Provisional || !self.prior_write_sets.is_empty()
     }
 
+    pub fn is_lost(&self) -> bool {
+        self.damage.health == ObjectHealth::Lost
+    }
+
     pub fn is_degraded(&self, copy_count: u8) -> bool {
         self.list_copies().filter(|replica| replica.is_complete).count() < copy_count.into()
     }
@@ -140,7 +144,7 @@ impl ObjectRecord {
         !self.is_activated
             || self.is_degraded(copy_count)
             || self.replicas.len() > copy_count.into()
-            || !self.damaged_ranges.is_empty()
+            || !self.damage.is_empty()
     }
 
     /// Makes `write_set` current, and keeps the previous one for its activation to fence.
@@ -154,7 +158,7 @@ impl ObjectRecord {
         if !is_implied {
             self.prior_write_sets.push(previous);
         }
-        self.is_activated = false;
+        (self.is_activated, self.damage.health) = (false, ObjectHealth::Intact);
         for replica in &mut self.replicas {
             replica.is_complete &= self.write_set.members.contains(&replica.id);
         }

@@ -179,7 +179,7 @@ pub(super) fn add_objects(
             is_activated: false,
             prior_write_sets: Vec::new(),
             failover_time: None,
-            damaged_ranges: Vec::new(),
+            damage: Default::default(),
             freeze: freeze_generation.map(|generation| Freeze { generation, sequence }),
         });
     }

@@ -7,6 +7,7 @@ use futures::future::{AbortHandle, Aborted, abortable};
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
+use stripefs_controller_state::migration::selection::Decision;
 use stripefs_controller_state::record::archive::ArchiveJob;
 use stripefs_controller_state::record::{FileRecord, MigrationIntent};
 use stripefs_layout::{BootTime, Coding, MIB, MigrationId, Placement};
@@ -107,9 +108,9 @@ impl Reconciler {
         } else if state.task.is_some() {
             return None;
         }
-        let restripe =
-            record.get_fill().filter(|_| record.get_backing_copy().is_none() && !record.is_damaged());
-        if let Some(earlier) = record.migration.as_ref().or(restripe).filter(|_| job == ArchiveJob::Release) {
+        if let Some(earlier) = record.migration.as_ref().or(record.get_fill())
+            && step.decide_operation(record.classify_intent(intent)) != Decision::Run
+        {
             state.admission = Admission::Unrequested;
             return Some(WaitReason::EarlierMigration(earlier.id));
         }

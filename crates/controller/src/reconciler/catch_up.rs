@@ -32,6 +32,8 @@ pub struct CopyState {
     complete_epoch: Option<Epoch>,
     /// How many consecutive passes had every replica as a source, met no error, and left the member incomplete.
     pub no_progress_pass_count: u32,
+    /// The last call of this epoch has copied bytes.
+    pub is_progressing: bool,
     /// The last call failed although every replica was a source.
     pub lacks_intact_source: bool,
     /// The sealed generation in which the current or last pass began, and whether a pass is unfinished.
@@ -44,12 +46,15 @@ pub struct CopyState {
     is_size_query: bool,
     next_size_query: BootTime,
     has_all_sources: bool,
+    /// `CatchUp::stores_damage` of the call in flight, and of the last one that has ended.
+    stores_damage: bool,
+    has_stored_damage: bool,
 }
 
 impl CopyState {
     pub fn start_epoch(&mut self) {
         (self.backoff, self.unreachable_count, self.no_progress_pass_count) = (Backoff::default(), 0, 0);
-        (self.lacks_intact_source, self.has_all_sources) = (false, false);
+        (self.lacks_intact_source, self.has_all_sources, self.is_progressing) = (false, false, false);
     }
 
     pub fn has_copied_sealed(&self, generation: Generation) -> bool {
@@ -58,6 +63,11 @@ impl CopyState {
 
     pub fn has_exhausted_sources(&self) -> bool {
         self.no_progress_pass_count >= MAX_FRUITLESS_PASS_COUNT || self.lacks_intact_source
+    }
+
+    /// Returns whether the member has every intact byte, and has stored the others as corrupt.
+    pub fn has_copied_damage(&self) -> bool {
+        self.has_exhausted_sources() && self.has_stored_damage
     }
 
     pub fn is_complete_in(&self, epoch: Epoch) -> bool {
@@ -228,12 +238,13 @@ impl Reconciler {
                     file_size: record.size,
                     stores_damage: !replica.is_destination()
                         && copy.has_all_sources
-                        && !object.damaged_ranges.is_empty(),
+                        && !object.damage.is_empty(),
                     priority: copy_mode.priority.filter(|_| replica.is_destination()).unwrap_or(priority),
                     bandwidth_limit: bandwidth_share
                         .filter(|_| subscribes || (copy_mode.keeps_limit && replica.is_destination())),
                     duration: CALL_DURATION,
                 };
+                copy.stores_damage = call.stores_damage;
                 let (controller, object, replica) = (step.controller.clone(), object.id, replica.id);
                 let copy = async move {
                     let _permits = futures::future::OptionFuture::from(slots).await;
@@ -261,6 +272,8 @@ impl Reconciler {
         }
         copy.lacks_intact_source =
             copy.has_all_sources && matches!(result, Err(CallError::Service(StorageError::DataLost(_))));
+        copy.has_stored_damage = copy.stores_damage;
+        copy.is_progressing = result.as_ref().is_ok_and(|status| status.copied_bytes > 0);
         let Some(replica) = object.find_replica(id) else { return };
         let status = match result {
             Ok(status) => status,

@@ -7,15 +7,12 @@ use stripefs_coding::{ShardAccess, ShardClient};
 use stripefs_controller_state::command::object::{MAX_DAMAGED_RANGE_COUNT, ObjectChange};
 use stripefs_controller_state::record::ObjectRecord;
 use stripefs_layout::MAX_STRIPE_SIZE;
-use stripefs_planning::cluster::ClusterMap;
-use stripefs_planning::failover::is_object_lost;
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::storage::{CopyPriority, ObjectAccess, Read};
 use stripefs_rpc::Lane;
 
-use super::catch_up::CopyState;
-use super::{Event, ObjectTracker, Reconciler, Step};
-use crate::routes::{UNREADABLE_OBJECT, describe_groups};
+use super::{Event, Reconciler, Step};
+use crate::routes::describe_groups;
 
 #[derive(Default)]
 pub struct DamageState {
@@ -29,7 +26,10 @@ pub struct DamageState {
 
 impl DamageState {
     pub fn add_range(&mut self, range: Range<u64>) {
-        if self.reported_ranges.len() < MAX_DAMAGED_RANGE_COUNT && !self.reported_ranges.contains(&range) {
+        if !range.is_empty()
+            && self.reported_ranges.len() < MAX_DAMAGED_RANGE_COUNT
+            && !self.reported_ranges.contains(&range)
+        {
             self.reported_ranges.push(range);
         }
     }
@@ -41,17 +41,6 @@ impl DamageState {
             self.intact_ranges.push(range);
         }
     }
-}
-
-/// Returns whether some of the object's history exists only on disks that are lost.
-fn is_unrecoverable(cluster: &ClusterMap, object: &ObjectRecord, tracker: &ObjectTracker) -> bool {
-    let primary_copy = tracker.copies.get(&object.get_primary().id);
-    let lacks_source = primary_copy.is_some_and(CopyState::has_exhausted_sources)
-        && object
-            .replicas
-            .iter()
-            .all(|replica| cluster.is_reachable(replica.target) || cluster.is_lost(replica.target));
-    is_object_lost(cluster, object) || lacks_source
 }
 
 impl Reconciler {
@@ -67,19 +56,7 @@ impl Reconciler {
 
     pub(super) fn plan_damage_changes(&mut self, step: &mut Step) {
         for object in &step.record.objects {
-            let tracker = self.get_tracker(object);
-            let is_unrecoverable = is_unrecoverable(step.cluster, object, tracker);
-            let (damage, recorded) = (&mut tracker.damage, &object.damaged_ranges);
-            if is_unrecoverable && !recorded.contains(&UNREADABLE_OBJECT) {
-                tracing::error!(file = %step.file, object = %object.id, "no replica can complete the primary");
-                if let Some(last) = recorded.get(MAX_DAMAGED_RANGE_COUNT - 1) {
-                    step.change_object(object, ObjectChange::ClearDamage(last.clone()));
-                }
-                step.change_object(object, ObjectChange::AddDamage(UNREADABLE_OBJECT));
-            } else if !is_unrecoverable && !object.is_activated && recorded.contains(&UNREADABLE_OBJECT) {
-                // The primary of the new epoch has yet to try its sources.
-                step.change_object(object, ObjectChange::ClearDamage(UNREADABLE_OBJECT));
-            }
+            let (damage, recorded) = (&mut self.get_tracker(object).damage, &object.damage.ranges);
             damage.intact_ranges.retain(|range| recorded.contains(range));
             damage
                 .reported_ranges
@@ -101,7 +78,7 @@ impl Reconciler {
             if !std::mem::take(&mut damage.needs_probe) || damage.probe_count > 0 {
                 continue;
             }
-            for range in object.damaged_ranges.iter().cloned() {
+            for range in object.damage.ranges.iter().cloned() {
                 let primary = step.cluster.get_location(object.get_primary());
                 let key = &step.controller.capability_key;
                 let capability = key.sign_capability(step.file, step.record.generation, AccessMode::Read);

@@ -7,7 +7,7 @@ use stripefs_controller_state::command::object::ObjectChange;
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica};
 use stripefs_layout::{BootTime, Epoch, ReplicaId, ServerId, TargetId};
 use stripefs_planning::cluster::{ClusterMap, TICK_INTERVAL};
-use stripefs_planning::failover::{FailoverPlanner, ObjectFailures};
+use stripefs_planning::failover::{FailoverPlanner, ObjectFailures, list_ended_epochs};
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::trust::{awaits_read_only_lease, awaits_survivor_heartbeat, find_domain_conflict};
 use stripefs_protocol::metadata::{Problem, ProblemReport, RouteFailure};
@@ -65,6 +65,7 @@ struct Entry {
 pub struct FailureReports {
     entries: Vec<Entry>,
     needs_epoch: bool,
+    has_waiting_client: bool,
     /// Counts the epochs since the last activation.
     backoff: Backoff,
     next_role_swap: BootTime,
@@ -75,7 +76,7 @@ pub struct FailureReports {
 impl FailureReports {
     pub fn start_epoch(&mut self) {
         self.entries.clear();
-        self.needs_epoch = false;
+        (self.needs_epoch, self.has_waiting_client) = (false, false);
     }
 
     pub fn record_activation(&mut self) {
@@ -119,6 +120,7 @@ impl Reconciler {
         }
         match record.find_object(failure.object).filter(|object| object.get_epoch() == failure.epoch) {
             Some(object) if failure.is_unreachable => {
+                self.get_tracker(object).reports.has_waiting_client = true;
                 self.add_failure_report(
                     object,
                     object.get_primary().id,
@@ -263,7 +265,11 @@ impl Reconciler {
                     reports.demoted_server = Some(cluster.get_server_id(object.get_primary().target));
                 }
                 tracker.is_reconfiguring = true;
-                step.change_object(object, ObjectChange::from(plan));
+                let change = match failures.ended_epochs.is_empty() {
+                    true => ObjectChange::from(plan),
+                    false => ObjectChange::ReconfigureWithoutFence(plan, failures.ended_epochs),
+                };
+                step.change_object(object, change);
             }
         }
         *self.mailbox.full_objects.lock() = full_objects;
@@ -330,6 +336,11 @@ fn collect_failures(
                 && cluster.get_server(primary.target).heartbeat_count > avoided.heartbeat_count
         });
     reports.entries.retain(|entry| now - entry.time < REPORT_LIFETIME);
+    reports.has_waiting_client &= !reports.entries.is_empty();
+    failures.has_waiting_client = reports.has_waiting_client;
+    if step.is_version_current {
+        failures.ended_epochs = list_ended_epochs(cluster, object);
+    }
     for entry in &reports.entries {
         let Some(replica) = object.find_replica(entry.replica) else { continue };
         // A report about an earlier process is void; destinations are called outside of any epoch.

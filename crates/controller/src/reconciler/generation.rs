@@ -99,10 +99,8 @@ impl Reconciler {
         record.seal_state == SealState::Unsealed && locks.has_writers(self.file)
     }
 
-    pub(super) fn update_committed_generation(&mut self, &Step { record, cluster, .. }: &Step) {
-        let omits_lost_objects = record.can_omit_lost_objects();
-        let objects = record.objects.iter();
-        let generations = objects.map(|object| match omits_lost_objects && is_object_lost(cluster, object) {
+    pub(super) fn update_committed_generation(&mut self, step @ &Step { record, cluster, .. }: &Step) {
+        let generations = record.objects.iter().map(|object| match step.omits_object(object) {
             true => record.generation,
             false => self.objects[&object.id].configure.get_committed_generation(),
         });
@@ -121,10 +119,23 @@ impl Reconciler {
 
     pub(super) fn plan_generation_confirmation(&mut self, step: &mut Step) {
         // The record must keep the changes for a history that lacks them, and the totals are not final.
-        if self.objects.values().any(|tracker| tracker.configure.is_provisional) {
+        let (record, generation) = (step.record, self.progress.committed_generation);
+        let mut present = record.objects.iter().filter(|object| !step.omits_object(object));
+        if present.any(|object| self.objects[&object.id].configure.is_provisional) {
             return;
         }
-        let (record, generation) = (step.record, self.progress.committed_generation);
+        let lacks_generation = |object: &ObjectRecord| {
+            step.omits_object(object)
+                || self.objects[&object.id].configure.get_committed_generation() < generation
+        };
+        if (generation > record.confirmed_generation && record.list_current_objects().any(lacks_generation))
+            || record.list_current_objects().any(|object| step.omits_object(object))
+        {
+            // Version 4 drops the pending truncates, and so must wait if one has followed the loss.
+            let is_due = generation > record.confirmed_generation
+                && (step.is_version_current || record.can_omit_lost_objects());
+            return step.changes.extend(is_due.then_some(FileChange::ConfirmPartialGeneration(generation)));
+        }
         let mut totals = ObjectTotals { stored_bytes: Some(0), ..ObjectTotals::default() };
         let finishes_seal = record.seal_state == SealState::Sealing && generation == record.generation;
         if finishes_seal {
@@ -158,16 +169,7 @@ impl Reconciler {
             }
         }
         if finishes_seal || generation > record.confirmed_generation {
-            let is_partial = record.can_omit_lost_objects()
-                && self
-                    .objects
-                    .values()
-                    .any(|tracker| tracker.configure.get_committed_generation() < generation);
-            step.changes.push(if is_partial {
-                FileChange::ConfirmPartialGeneration(generation)
-            } else {
-                FileChange::ConfirmGeneration { generation, totals }
-            });
+            step.changes.push(FileChange::ConfirmGeneration { generation, totals });
         }
     }
 
@@ -238,23 +240,26 @@ impl Reconciler {
             }
         }
         let state = &mut self.generation;
-        let can_seal = !step.record.objects.iter().any(|object| object.write_set.is_read_only());
+        // Only a lost object knows whether it has extended the file, so its file stays unsealed, with an inexact size.
+        let can_seal = !step.record.objects.iter().any(|object| {
+            if object.is_lost() { object.freeze.is_none() } else { object.write_set.is_read_only() }
+        });
         if step.record.seal_state != SealState::Unsealed {
-            // Readers would wait for the seal, and the seal for another failure domain.
-            if step.record.seal_state == SealState::Sealing && !can_seal && !step.record.is_released() {
-                if step.record.get_clean_copy().is_some() {
-                    step.changes.push(FileChange::KeepTotals);
-                } else {
-                    let (components, uses_draining_servers) = (Vec::new(), false);
-                    step.changes.push(FileChange::PrepareWrite { components, uses_draining_servers });
-                }
-            }
+            // Readers would wait for the seal, and the seal for another failure domain or a lost disk.
+            let has_clean_copy = step.record.get_clean_copy().is_some();
+            let lacks_version_4_object = !step.is_version_current
+                && has_clean_copy
+                && step.record.objects.iter().any(|object| is_object_lost(step.cluster, object));
             if step.record.seal_state == SealState::Sealing
-                && step.changes.is_empty()
-                && step.record.get_clean_copy().is_some()
-                && step.record.objects.iter().any(|object| is_object_lost(step.cluster, object))
+                && ((!can_seal && !step.record.is_released())
+                    || (lacks_version_4_object && step.changes.is_empty()))
             {
-                step.changes.push(FileChange::KeepTotals);
+                step.changes.push(match has_clean_copy {
+                    true => FileChange::KeepTotals,
+                    false => {
+                        FileChange::PrepareWrite { components: Vec::new(), uses_draining_servers: false }
+                    }
+                });
             }
             state.idle_since = None;
             return;

@@ -8,8 +8,8 @@ use stripefs_controller_state::command::shard::ShardChange;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::begin::create_drain_intent;
 use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
+use stripefs_controller_state::migration::selection::{Decision, Operation};
 use stripefs_controller_state::migration::swap::is_ready_to_swap;
-use stripefs_controller_state::record::archive::ArchiveJob;
 use stripefs_controller_state::record::{FileRecord, MigrationKind, RepackCause, RunningMigration};
 use stripefs_layout::{BootTime, MigrationId, TargetId};
 use stripefs_planning::allocation::check_requested_pool;
@@ -94,8 +94,9 @@ impl Reconciler {
         let shards = record.list_live_shards().map(|(_, shard)| shard.location.target);
         let draining_targets: Vec<_> =
             copies.chain(shards).filter(|&target| cluster.is_draining(target)).collect();
-        let needs_drain =
-            !step.are_migrations_paused && !draining_targets.is_empty() && !is_recovery_queued(step);
+        let needs_drain = !step.are_migrations_paused
+            && !draining_targets.is_empty()
+            && step.decide_operation(Operation::Drain) == Decision::Run;
         if needs_drain && record.is_damaged() && step.now < self.migration.next_damaged_drain_time {
             report_drain_blocker(step, &draining_targets, NO_INTACT_SOURCE);
             step.is_due(step.now + DRAIN_RETRY_DELAY);
@@ -121,15 +122,16 @@ impl Reconciler {
                 step.report_drain_behind_fill();
             }
         }
-        let queued = step.first_queued_migration.clone();
-        let Some((id, intent)) = queued.filter(|(_, intent)| {
-            matches!(intent.kind, MigrationKind::Migrate(_) | MigrationKind::Rebalance(_))
-                && !record.has_backing_work()
-        }) else {
+        let queued = step.find_queued_migration(Decision::Run);
+        let Some((id, intent)) =
+            queued.filter(|(_, intent)| record.classify_intent(intent) == Operation::Move)
+        else {
             self.migration.admission = Admission::Unrequested;
             return None;
         };
-        if intent.get_placement().is_some_and(|placement| lacks_domains(cluster, record, placement)) {
+        if matches!(&intent.kind, MigrationKind::Migrate(_))
+            && intent.get_placement().is_some_and(|placement| lacks_domains(cluster, record, placement))
+        {
             return Some(MigrationChange::RepackInstead(id));
         }
         // A file without objects has no move that could fail.
@@ -151,8 +153,12 @@ impl Reconciler {
         }
         // Any other migration without a move has arrived, as far as the cluster has servers for it.
         if (!plan.has_moves() && !intent.get_planned_moves().is_empty()) || !plan.blocked_targets.is_empty() {
-            // A restart must not abort the whole queue.
-            if cluster.has_recent_outage(DESTINATION_TIMEOUT) {
+            // A restart must not abort the whole queue. Nobody would request a return again.
+            let is_return =
+                matches!(intent.kind, MigrationKind::Return(_)) && record.queued_migrations.len() == 1;
+            let timeout =
+                if is_return { step.controller.options.repair_grace_period } else { Duration::ZERO };
+            if cluster.has_recent_outage(timeout.max(DESTINATION_TIMEOUT)) {
                 self.migration.admission = Admission::Unrequested;
                 self.set_wait_reason(WaitReason::NoDestination);
                 step.is_due(step.now + DRAIN_RETRY_DELAY);
@@ -170,8 +176,6 @@ impl Reconciler {
         let abort = |reason: &str| Some(MigrationChange::Abort { id: migration.id, reason: reason.into() });
         if is_drain_cancelled(step, migration) {
             return abort("the drain was cancelled");
-        } else if !record.is_aborting() && is_recovery_queued(step) {
-            return abort("the file is damaged, and a release recovers it");
         } else if !record.is_aborting() && self.lacks_intact_source(record) {
             self.migration.next_damaged_drain_time = step.now + DAMAGE_RETRY_DELAY;
             return abort(NO_INTACT_SOURCE);
@@ -258,7 +262,7 @@ impl Reconciler {
 
     /// Returns whether a destination has failed to copy from all replicas of an object whose damage is recorded.
     fn lacks_intact_source(&self, record: &FileRecord) -> bool {
-        record.objects.iter().filter(|object| !object.damaged_ranges.is_empty()).any(|object| {
+        record.objects.iter().filter(|object| !object.damage.is_empty()).any(|object| {
             let copies = &self.objects[&object.id].copies;
             object.list_destinations().any(|destination| {
                 copies.get(&destination.id).is_some_and(|copy| copy.has_exhausted_sources())
@@ -306,12 +310,6 @@ impl Reconciler {
         self.mailbox.migration_progress.lock().record_bytes(now, bytes.0, bytes.1);
         bytes.1
     }
-}
-
-/// Returns whether the next job is a release that replaces the file's damaged objects by its archive copy.
-fn is_recovery_queued(step: &Step) -> bool {
-    let job = step.first_queued_migration.as_ref().and_then(|(_, intent)| intent.get_archive_job());
-    job == Some(&ArchiveJob::Release) && step.record.is_damaged() && step.record.get_clean_copy().is_some()
 }
 
 pub(super) fn list_source_targets(record: &FileRecord) -> Vec<TargetId> {

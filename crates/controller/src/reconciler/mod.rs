@@ -14,12 +14,14 @@ mod domain_shortage;
 mod failure_reports;
 mod fill;
 mod generation;
+mod health;
 mod hot_file;
 mod hot_shards;
 mod mailbox;
 mod migration;
 mod repack;
 mod restripe;
+mod selection;
 mod shard_plans;
 mod shard_sync;
 mod space;
@@ -51,6 +53,7 @@ use stripefs_protocol::storage::{CatchUpStatus, ObjectStatus, StorageError};
 use stripefs_rpc::CallError;
 use tokio::sync::OwnedSemaphorePermit;
 
+use self::selection::{has_queued_recovery, plan_refusal};
 use crate::Controller;
 use crate::scheduler::slots::SlotPermit;
 
@@ -103,7 +106,9 @@ struct Step<'a> {
     seal_end: Epoch,
     /// `None` while it is paused.
     first_queued_migration: Option<(MigrationId, MigrationIntent)>,
+    has_queued_recovery: bool,
     are_migrations_paused: bool,
+    is_version_current: bool,
     has_writers: bool,
     has_frozen_lock: bool,
     now: BootTime,
@@ -265,9 +270,11 @@ impl Reconciler {
                 Some(id) => MIGRATIONS.get_row(view, id)?.map(|report| (*id, report.intent)),
                 None => None,
             };
-            Ok(Some((record.load_seal_end(view, file)?, record, counters, first_queued)))
+            let has_queued_recovery = has_queued_recovery(view, &record, counters.are_migrations_paused)?;
+            Ok(Some((record.load_seal_end(view, file)?, record, counters, first_queued, has_queued_recovery)))
         });
-        let (seal_end, record, counters, first_queued_migration) = snapshot?.ok_or(FileError::StaleHandle)?;
+        let (seal_end, record, counters, first_queued_migration, has_queued_recovery) =
+            snapshot?.ok_or(FileError::StaleHandle)?;
         let now = controller.runtime.get_boot_time();
         self.track_epochs(&record);
         self.shards.track_syncs(&record);
@@ -291,7 +298,9 @@ impl Reconciler {
             last_epoch: counters.last_epoch,
             seal_end,
             first_queued_migration,
+            has_queued_recovery,
             are_migrations_paused: counters.are_migrations_paused,
+            is_version_current: controller.get_cluster_version().is_current(),
             has_writers,
             has_frozen_lock,
             now,
@@ -446,18 +455,23 @@ impl Reconciler {
     /// that depend on write sets wait for a step in which no write set changes.
     fn plan_changes(&mut self, step: &mut Step) {
         self.plan_observations(step);
+        self.plan_health_changes(step);
         self.plan_damage_changes(step);
         let observation_count = step.changes.len();
         self.plan_reconfigurations(step);
         if step.changes.len() == observation_count
             && !self.plan_recount(step)
             && !self.plan_restore(step)
+            && !plan_refusal(step)
             && !self.plan_restripe(step)
         {
             self.plan_write_or_seal(step);
         }
         if step.changes.len() == observation_count {
             self.plan_shard_changes(step);
+        }
+        if step.changes.is_empty() {
+            health::plan_source_drops(step);
         }
         if step.changes.is_empty() {
             self.plan_backing_removal(step);

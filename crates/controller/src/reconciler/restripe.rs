@@ -6,6 +6,7 @@ use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::migration::restripe::{Restripe, RestripePlan};
+use stripefs_controller_state::migration::selection::Decision;
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, SealState};
 use stripefs_layout::{BootTime, MigrationId};
 use stripefs_planning::cluster::{HeadroomUse, TICK_INTERVAL};
@@ -16,9 +17,7 @@ use stripefs_protocol::metadata::{MigrationCause, WaitReason};
 use stripefs_protocol::storage::ObjectStatus;
 
 use super::admission::{Admission, build_request};
-use super::migration::NO_INTACT_SOURCE;
 use super::{Event, Reconciler, Step};
-use crate::routes::build_route;
 
 /// Writers wait at most this long for the seal, and then run for as long before the next try.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,9 +48,7 @@ impl Reconciler {
     pub(super) fn plan_restripe(&mut self, step: &mut Step) -> bool {
         let (cluster, record) = (step.cluster, step.record);
         let queued = step.first_queued_migration.clone().filter(|(_, intent)| intent.is_restripe());
-        let is_ready = record.migration.is_none()
-            && record.backing.is_none()
-            && !record.has_backing_work()
+        let is_ready = step.find_queued_migration(Decision::Run).is_some()
             && record.objects.iter().all(|object| {
                 let primary = object.get_primary();
                 object.is_activated
@@ -63,19 +60,6 @@ impl Reconciler {
             let reason = "the file's pool has too few available failure domains for a rewrite; \
                           add a server, or move the file with `migrate -p` alone first";
             self.set_wait_reason(WaitReason::Retry(reason.into()));
-        }
-        // A partial copy or a lost object never becomes ready. An automatic repack would be queued again at once.
-        if let Some((id, intent)) = &queued
-            && intent.get_cause() == MigrationCause::Manual
-            && record.objects.iter().any(|object| {
-                let route = build_route(cluster, object);
-                route.has_partial_copy
-                    || (route.is_lost && (object.freeze.is_none() || record.are_frozen_objects_read()))
-            })
-        {
-            let reason = NO_INTACT_SOURCE.into();
-            step.changes.push(FileChange::Migration(MigrationChange::Abort { id: *id, reason }));
-            return true;
         }
         let Some((id, intent)) = queued.filter(|_| is_ready) else {
             self.restripe.seal = None;

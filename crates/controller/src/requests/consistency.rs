@@ -55,7 +55,7 @@ fn find_owner(view: &dyn View, (file, replica): (FileId, ReplicaId)) -> Result<O
 
 /// Returns whether no replica can supply what the primary lacks.
 fn lacks_history(object: &ObjectRecord) -> bool {
-    !object.get_primary().is_complete && !object.damaged_ranges.is_empty()
+    !object.get_primary().is_complete && !object.damage.is_empty()
 }
 
 /// Returns the object, if the replica is its primary, and may hold references or lacks a part of the history.

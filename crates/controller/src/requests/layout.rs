@@ -143,6 +143,7 @@ impl Controller {
     fn describe_blocker(&self, file: FileId, record: &FileRecord, is_read: bool) -> MetadataError {
         let cluster = self.cluster.read();
         if let Some(object) = record.objects.iter().find(|object| is_object_lost(&cluster, object))
+            && !self.get_cluster_version().is_current()
             && !(is_read && record.can_omit_lost_objects())
         {
             return MetadataError::ObjectLost { file, object: object.id };

@@ -132,7 +132,7 @@ fn find_stop_blocker(
             DamageState::Clean => true,
             // A repair asks only the members.
             DamageState::Unrepairable => {
-                !object.damaged_ranges.is_empty()
+                !object.damage.is_empty()
                     && !object
                         .list_standbys()
                         .any(|standby| stopped.contains(&standby.target) && !cluster.is_lost(standby.target))

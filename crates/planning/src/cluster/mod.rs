@@ -60,6 +60,9 @@ const SHARED_STALL_TICKS: u64 = 15;
 const STALL_MEMORY_TICKS: u64 = 30;
 /// Keeps servers that come and go from saturating the leader. A client's report wakes its file at once.
 const WAKE_UPS_PER_TICK: u64 = 1000;
+/// A read-only primary serves no read this long after its last heartbeat. The margin covers the clock rates, and a page
+/// lease that began at the end.
+pub const LEASE_END_TICKS: u64 = count_ticks(stripefs_protocol::timing::READ_ONLY_LEASE) * 3 / 2;
 pub const LINK_FAILURE_TTL_TICKS: u64 = 100;
 
 #[derive(Clone, Debug)]
@@ -106,6 +109,8 @@ pub struct Target {
     is_stalled_alone: bool,
     /// The tick since which the target has been unavailable.
     outage_tick: Option<u64>,
+    /// When this leader first saw that the registered process reports the disk as failed.
+    failure_tick: Option<u64>,
     /// The length of the same outage under earlier leaders, and before short returns of its server.
     earlier_outage_ticks: u64,
     /// The referenced replicas that remain, while the target is drained or repaired.
@@ -549,6 +554,7 @@ impl Target {
             last_stall_tick: None,
             is_stalled_alone: false,
             outage_tick: None,
+            failure_tick: None,
             earlier_outage_ticks: 0,
             evacuation_count: None,
         }

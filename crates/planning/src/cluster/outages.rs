@@ -5,7 +5,7 @@ use std::time::Duration;
 use stripefs_layout::{Epoch, TargetId};
 use stripefs_protocol::metadata::DiskHealth;
 
-use super::{ClusterMap, STABLE_TICKS, TICK_INTERVAL, Target, count_ticks};
+use super::{ClusterMap, LEASE_END_TICKS, STABLE_TICKS, TICK_INTERVAL, Target, count_ticks};
 
 /// An outage is recorded in this many steps of the grace period, and a new leader loses less than one.
 const RECORDED_STEP_COUNT: u64 = 100;
@@ -37,7 +37,11 @@ impl ClusterMap {
             let remaining_ticks = self.grace_ticks.saturating_sub(target.earlier_outage_ticks);
             let has_expired = target.outage_tick.is_some_and(|start| tick - start == remaining_ticks);
             let has_become_stable = tick - server.regular_since_tick == STABLE_TICKS;
-            self.has_unannounced_change |= has_expired || has_become_stable;
+            target.failure_tick =
+                target.failure_tick.or((target.health == DiskHealth::Failed).then_some(tick));
+            let has_stopped_serving =
+                target.failure_tick.is_some_and(|start| tick - start == LEASE_END_TICKS);
+            self.has_unannounced_change |= has_expired || has_become_stable || has_stopped_serving;
         }
     }
 
@@ -69,6 +73,11 @@ impl ClusterMap {
                 && !self.is_stable(id)
                 && target.outage_tick.is_none_or(|start| self.tick - start < count_ticks(duration))
         })
+    }
+
+    /// Returns whether the target's server has reported its failure, and every lease on its replicas has ended since.
+    pub fn has_stopped_serving(&self, id: TargetId) -> bool {
+        self.get_target(id).failure_tick.is_some_and(|start| self.tick - start >= LEASE_END_TICKS)
     }
 
     /// Returns whether the target's replicas are to be rebuilt without waiting for its return.

@@ -2,6 +2,7 @@
 
 mod data_links;
 mod lost_history;
+mod object_health;
 mod power_loss;
 mod read_only_write_sets;
 

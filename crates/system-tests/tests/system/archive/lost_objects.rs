@@ -175,3 +175,21 @@ async fn the_restripe_of_a_file_with_a_lost_object_aborts_and_blocks_no_release(
     fixture.run_action(ArchiveAction::Release).await.unwrap();
     assert_eq!(read_runs(&open_reader(&fixture).await).await, [(1, SIZE)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_migration_that_has_swapped_without_a_lost_object_blocks_no_release() {
+    let fixture = Fixture::start().await;
+    fixture.run_action(ArchiveAction::Archive).await.unwrap();
+    let replicas = close_file(&fixture).await;
+    replicas.iter().for_each(|replica| fixture.cluster.stop_server(replica.location.address));
+    sleep_seconds(10).await;
+    let administration = fixture.client.get_administration();
+    for _ in 0..2 {
+        administration.start_migration(fixture.file.get_id(), Placement::default(), None).await.unwrap();
+    }
+    sleep_seconds(10).await;
+    remove_servers(&fixture, &replicas).await;
+    let release = tokio::time::timeout(Duration::from_secs(60), fixture.run_action(ArchiveAction::Release));
+    release.await.expect("the release waits").unwrap();
+    assert_eq!(read_runs(&open_reader(&fixture).await).await, [(1, SIZE)]);
+}

@@ -371,7 +371,6 @@ async fn a_partial_copy_serves_its_intact_bytes_without_a_spare() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: Err(Unreachable")]
 async fn a_partial_copy_serves_reads_while_its_damaged_source_is_down() {
     assert_partial_copy_serves_reads(false).await;
 }

@@ -1,0 +1,234 @@
+//! A lost object or disk leaves the intact bytes readable, and blocks no recovery.
+
+use std::time::Duration;
+
+use stripefs_client::*;
+use stripefs_engine::MemoryStore;
+use stripefs_layout::ServerId;
+use stripefs_protocol::metadata::{
+    CancelMigration, DiskHealth, ObjectReport, ReplicaRole, ServerState, SetServerState,
+};
+use tokio::time::timeout;
+
+use super::power_loss::{create_file, select_servers};
+use crate::fixture::*;
+
+/// Far above any wait for a failover, in virtual time.
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+async fn list_objects(client: &Client, file: FileId) -> Vec<ObjectReport> {
+    let Ok(StripingReport::File { objects, .. }) = client.get_striping(file).await else {
+        panic!("the file has no layout")
+    };
+    objects
+}
+
+async fn set_server_state(client: &Client, servers: &[ServerId], state: ServerState) {
+    client.get_administration().call(SetServerState { servers: servers.into(), state }).await.unwrap();
+}
+
+/// Stops the servers of the file's second object, and returns them.
+async fn stop_second_object(cluster: &Cluster, client: &Client, file: FileId) -> Vec<ServerId> {
+    let objects = list_objects(client, file).await;
+    assert!(
+        objects[0]
+            .replicas
+            .iter()
+            .all(|own| objects[1].replicas.iter().all(|other| own.server != other.server))
+    );
+    objects[1].replicas.iter().for_each(|replica| cluster.stop_server(replica.location.address));
+    objects[1].replicas.iter().map(|replica| replica.server).collect()
+}
+
+async fn open_reader(cluster: &Cluster) -> File {
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let options = OpenOptions::for_reading();
+    timeout(CALL_TIMEOUT, client.open_path(ROOT, "/file", &options)).await.expect("the open hangs").unwrap()
+}
+
+async fn read_range(file: &File, offset: u64, length: u64) -> std::result::Result<Vec<(u8, u64)>, i32> {
+    let result = timeout(CALL_TIMEOUT, file.read_at(offset, length as usize)).await.expect("the read hangs");
+    result.map(|data| list_runs(&data)).map_err(|error| error.get_errno())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_file_keeps_its_intact_stripes_and_has_no_known_end() {
+    for closes_before_removal in [false, true] {
+        let cluster = Cluster::start().await;
+        let (client, _) = cluster.start_client(WaitPolicy::Forever);
+        let writer = open_striped(&client, 2).await;
+        writer.write_at(0, create_data(1, 2 * UNIT + 10)).await.unwrap();
+        let servers = stop_second_object(&cluster, &client, writer.get_id()).await;
+        if closes_before_removal {
+            writer.close().await.unwrap();
+            sleep_seconds(20).await;
+        }
+        set_server_state(&client, &servers, ServerState::Removed).await;
+        for _ in 0..2 {
+            sleep_seconds(20).await;
+            let reader = open_reader(&cluster).await;
+            assert_eq!(read_range(&reader, 0, UNIT).await, Ok(vec![(1, UNIT)]));
+            assert_eq!(read_range(&reader, 2 * UNIT, 10).await, Ok(vec![(1, 10)]));
+            for (offset, length) in [(UNIT, 1), (2 * UNIT, 11), (2 * UNIT + 10, 1), (4 * UNIT, 1)] {
+                assert_eq!(read_range(&reader, offset, length).await, Err(libc::EIO));
+            }
+            let attributes = reader.get_attributes().await.unwrap();
+            assert_eq!((attributes.size, attributes.is_exact), (2 * UNIT + 10, false));
+            _ = writer.close().await;
+        }
+        let writer = open_striped(&client, 2).await;
+        assert_eq!(writer.append_data(create_data(2, 1)).await.unwrap_err().get_errno(), libc::EIO);
+        assert_eq!(writer.set_size(1).await.unwrap_err().get_errno(), libc::EIO);
+        assert_eq!(read_range(&open_reader(&cluster).await, 0, UNIT).await, Ok(vec![(1, UNIT)]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_size_of_a_file_that_may_continue_in_a_lost_object_includes_an_unreadable_byte() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let writer = open_striped(&client, 2).await;
+    writer.write_at(0, create_data(1, UNIT + 10)).await.unwrap();
+    let servers = stop_second_object(&cluster, &client, writer.get_id()).await;
+    set_server_state(&client, &servers, ServerState::Removed).await;
+    writer.close().await.unwrap();
+    sleep_seconds(20).await;
+    let reader = open_reader(&cluster).await;
+    assert_eq!(reader.get_attributes().await.unwrap().size, UNIT + 1);
+    assert_eq!(read_range(&reader, 0, UNIT + 1).await, Err(libc::EIO));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_returned_object_gets_the_truncate_that_took_effect_without_it() {
+    let mut cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let writer = open_striped(&client, 2).await;
+    writer.write_at(0, create_data(1, 4 * UNIT)).await.unwrap();
+    let servers = stop_second_object(&cluster, &client, writer.get_id()).await;
+    let disks = Vec::from_iter(servers.iter().map(|id| cluster.disks[id.0 as usize].recover_from_crash(0)));
+    let replace_disks = async {
+        sleep_seconds(10).await;
+        for id in &servers {
+            cluster.restart_server(id.0 as usize, MemoryStore::new(100 + u128::from(id.0))).await;
+        }
+    };
+    assert_eq!(tokio::join!(writer.set_size(UNIT + 5), replace_disks).0, Ok(()));
+    // A later change must not displace the truncate.
+    let changes = AttributeChanges { modification_time: Some(TimeChange::Now), ..Default::default() };
+    client.set_attributes(ROOT, writer.get_id(), changes, false).await.unwrap();
+    writer.close().await.unwrap();
+    sleep_seconds(20).await;
+    assert_eq!(read_range(&open_reader(&cluster).await, 0, UNIT).await, Ok(vec![(1, UNIT)]));
+
+    for (id, disk) in servers.iter().zip(disks) {
+        cluster.restart_server(id.0 as usize, disk).await;
+    }
+    sleep_seconds(60).await;
+    assert_eq!(read_runs(&open_reader(&cluster).await).await, [(1, UNIT + 5)]);
+    assert_eq!(client.get_administration().get_status().await.unwrap().data.damaged_file_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_bytes_give_an_error_after_an_aborted_migration() {
+    let cluster = Cluster::start_sized(8, Default::default(), |_, _| {}).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = create_file(&client, "/file", [0, 1], UNIT).await;
+    sleep_seconds(1).await;
+    cluster.stop_server(get_address(1));
+    file.write_at(UNIT, create_data(2, UNIT)).await.unwrap();
+    cluster.stop_server(get_address(2));
+    set_server_state(&client, &[ServerId(0), ServerId(1)], ServerState::Removed).await;
+    sleep_seconds(20).await;
+    let administration = client.get_administration();
+    let placement = Placement { servers: (2..8).map(ServerId).collect(), ..Placement::default() };
+    let id = administration.start_migration(file.get_id(), placement, Some(1)).await.unwrap();
+    sleep_seconds(2).await;
+    administration.call(CancelMigration { id }).await.unwrap();
+    sleep_seconds(20).await;
+    assert_eq!(administration.get_status().await.unwrap().data.running_migration_count, 0);
+    let replicas = list_objects(&client, file.get_id()).await.remove(0).replicas;
+    assert!(replicas.iter().any(|replica| replica.role == ReplicaRole::Retiring), "{replicas:?}");
+
+    let reader = open_reader(&cluster).await;
+    assert_eq!(read_range(&reader, UNIT, UNIT).await, Ok(vec![(2, UNIT)]));
+    assert_eq!(read_range(&reader, 0, 1).await, Err(libc::EIO));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_returned_copy_serves_reads_after_the_disk_of_the_lone_copy_has_failed() {
+    for is_sealed in [false, true] {
+        let mut cluster = Cluster::start_sized(2, Default::default(), |_, _| {}).await;
+        let (client, _) = cluster.start_client(WaitPolicy::Forever);
+        let file = create_file(&client, "/file", [0, 1], 10).await;
+        if is_sealed {
+            file.close().await.unwrap();
+            sleep_seconds(20).await;
+        }
+        let connect = cluster.disconnect_server(get_address(2));
+        sleep_seconds(5).await;
+        assert_eq!(read_range(&open_reader(&cluster).await, 0, 10).await, Ok(vec![(1, 10)]));
+        cluster.disks[0].set_health(DiskHealth::Failed);
+        sleep_seconds(1).await;
+        connect();
+        assert_eq!(read_range(&open_reader(&cluster).await, 0, 10).await, Ok(vec![(1, 10)]));
+
+        cluster.restart_server(0, MemoryStore::new(100)).await;
+        open_striped(&client, 1).await.write_at(10, create_data(2, 10)).await.unwrap();
+        assert_eq!(read_runs(&open_reader(&cluster).await).await, [(1, 10), (2, 10)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_migration_returns_the_destination_that_took_over_from_a_restarted_source() {
+    let mut cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = create_file(&client, "/file", [0, 1], 64 * UNIT).await;
+    let administration = client.get_administration();
+    let id = administration.start_migration(file.get_id(), select_servers([2, 3]), Some(UNIT)).await.unwrap();
+    sleep_seconds(2).await;
+    let staying = list_objects(&client, file.get_id()).await[0]
+        .replicas
+        .iter()
+        .find(|replica| replica.server.0 == 1)
+        .unwrap()
+        .location;
+    cluster.stop_server(get_address(1));
+    file.write_at(0, create_data(2, 1)).await.unwrap();
+    cluster.restart_server(0, cluster.disks[0].recover_from_crash(0)).await;
+    administration.call(CancelMigration { id }).await.unwrap();
+    sleep_seconds(200).await;
+
+    let replicas = list_objects(&client, file.get_id()).await.remove(0).replicas;
+    let servers = std::collections::BTreeSet::from_iter(replicas.iter().map(|replica| replica.server.0));
+    assert_eq!(servers, [0, 1].into());
+    assert!(replicas.iter().any(|replica| replica.location == staying));
+    assert_eq!(read_runs(&file).await, [(2, 1), (1, 64 * UNIT - 1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_disk_leaves_the_status_before_the_swap_of_its_shard() {
+    let mut cluster = Cluster::start_sized(7, Default::default(), |_, _| {}).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let select = |ids: std::ops::Range<u32>| Placement {
+        servers: ids.map(ServerId).collect(),
+        ..Placement::default()
+    };
+    let coding = stripefs_layout::Coding::Fixed(stripefs_layout::Geometry { data_count: 2, parity_count: 1 });
+    let striping =
+        Striping { placement: select(0..3), coding, ..Striping::new(1 << 20, StripeCount::AtMost(1)) };
+    let options = OpenOptions { striping: Some(striping), ..OpenOptions::for_creating(0o644) };
+    let file = client.open_path(ROOT, "/file", &options).await.unwrap();
+    file.write_at(0, create_data(1, 16 << 20)).await.unwrap();
+    let administration = client.get_administration();
+    let id = administration.start_migration(file.get_id(), select(3..7), Some(10_000)).await.unwrap();
+    sleep_seconds(2).await;
+    cluster.restart_server(0, MemoryStore::new(100)).await;
+    sleep_seconds(60).await;
+
+    let status = administration.get_status().await.unwrap();
+    assert_eq!(status.data.running_migration_count, 1);
+    assert!(status.servers[0].targets.iter().all(|target| target.health == DiskHealth::Healthy));
+    administration.call(CancelMigration { id }).await.unwrap();
+    sleep_seconds(60).await;
+    assert_eq!(read_runs(&file).await, [(1, 16 << 20)]);
+}
