@@ -3,6 +3,7 @@
 //! ```text
 //! DIR/stripefs.toml, credential.pem, authority.pem   the administrator's files
 //! DIR/nodes/NODE/stripefs.toml, credential.pem, pid  one node's files
+//! DIR/nodes/NODE/stripefs                            a link to its own binary, if it has one
 //! DIR/nodes/NODE/data/                               its disks
 //! DIR/nodes/archive/                                 the default archive tier
 //! DIR/mnt/INDEX/                                     mount points
@@ -12,9 +13,11 @@
 //! All state is in the directory, so any number of processes may control one cluster.
 
 mod creation;
+mod executables;
 mod launcher;
 mod node_name;
 mod processes;
+mod replica_states;
 #[cfg(feature = "s3-server")]
 pub mod s3_server;
 
@@ -27,6 +30,7 @@ pub use creation::{ClusterOptions, ServerOptions};
 pub use launcher::Launcher;
 pub use node_name::NodeName;
 pub use processes::spawn_in_new_session;
+pub use replica_states::CheckpointMarker;
 use stripefs_client::ClientOptions;
 pub use stripefs_node::NodeKind;
 use stripefs_node::cluster_directory;

@@ -215,11 +215,12 @@ impl LocalCluster {
             NodeKind::Storage => &["server", "run"],
             NodeKind::Mount => &["mount"],
         };
-        let mut command = Command::new(&self.launcher.executable);
+        let executable = self.get_launch_path(node);
+        let mut command = Command::new(&executable);
         command.args(arguments).arg("--config").arg(self.get_node_directory(node));
         command.current_dir("/").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let reaper = spawn_in_new_session(command, self.launcher.stops_with_parent)
-            .with_context(|| format!("cannot run {:?}", self.launcher.executable))?;
+            .with_context(|| format!("cannot run {executable:?}"))?;
         while !reaper.is_finished() && self.find_process(node)?.is_none() {
             thread::sleep(Duration::from_millis(1));
         }

@@ -49,6 +49,8 @@ impl Drop for ClusterPermit {
 /// Dereferences to [`LocalCluster`], which kills, starts, pauses and resumes nodes.
 pub struct TestCluster {
     cluster: LocalCluster,
+    /// The binary that runs commands.
+    pub command_executable: &'static Path,
     directory: TempDir,
     _watchdog: mpsc::Sender<()>,
     _permit: ClusterPermit,
@@ -91,7 +93,13 @@ impl TestCluster {
                 watched.kill_nodes(&list_all_nodes(&watched)).unwrap();
             }
         });
-        let fixture = Self { cluster, directory, _watchdog: watchdog, _permit: permit };
+        let fixture = Self {
+            cluster,
+            command_executable: EXECUTABLE.as_ref(),
+            directory,
+            _watchdog: watchdog,
+            _permit: permit,
+        };
         let seed = std::env::var(SEED_VARIABLE).map_or(DEFAULT_PLACEMENT_SEED, |text| text.parse().unwrap());
         fixture.set_placement_seed(Some(seed));
         fixture
@@ -112,6 +120,13 @@ impl TestCluster {
     #[track_caller]
     pub fn wait_until_quiescent(&self) {
         self.run_command(&format!("wait --quiescent --timeout {}", CONDITION_TIMEOUT.as_secs()));
+    }
+
+    /// Relative paths start at the cluster's directory, as in `getstripe mnt/0/file`.
+    pub fn build_command_with(&self, executable: &Path, arguments: &str) -> Command {
+        let mut command = build_piped_command(executable, arguments.split_whitespace());
+        command.env("STRIPEFS_CLUSTER", self.get_directory()).current_dir(self.get_directory());
+        command
     }
 
     /// Returns the path of `name` under a mount.
@@ -150,11 +165,8 @@ pub trait CommandRunner {
 }
 
 impl CommandRunner for TestCluster {
-    /// Relative paths start at the cluster's directory, as in `getstripe mnt/0/file`.
     fn build_command(&self, arguments: &str) -> Command {
-        let mut command = build_command(arguments.split_whitespace());
-        command.env("STRIPEFS_CLUSTER", self.get_directory()).current_dir(self.get_directory());
-        command
+        self.build_command_with(self.command_executable, arguments)
     }
 }
 
@@ -199,7 +211,11 @@ pub unsafe fn isolate_descriptors() {
 
 /// Returns a `stripefs` command that has no cluster selected.
 pub fn build_command(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
-    let mut command = Command::new(EXECUTABLE);
+    build_piped_command(EXECUTABLE.as_ref(), arguments)
+}
+
+fn build_piped_command(executable: &Path, arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
+    let mut command = Command::new(executable);
     command.args(arguments).env_remove("STRIPEFS_CLUSTER");
     command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
     command

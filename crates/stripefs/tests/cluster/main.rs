@@ -23,4 +23,8 @@ mod scheduling;
 mod setup;
 mod space;
 mod status;
+#[allow(dead_code, reason = "the mount tests use the rest")]
+#[path = "../mount/system_calls.rs"]
+mod system_calls;
+mod upgrade;
 mod workload;

@@ -17,6 +17,7 @@ use serde_json::{Value, json};
 use stripefs_local::{ClusterOptions, NodeKind, NodeName, ServerOptions};
 
 use crate::fixture::{CommandRunner, TestCluster, expect_success, list_all_nodes, wait_until};
+use crate::upgrade::Release;
 use crate::workload::{KIB, MIB, assert_content, list_items};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
@@ -207,8 +208,13 @@ fn run_tar(cluster: &TestCluster, operation: &str, archive: &Path, arguments: &[
     expect_success(command.args(arguments).output().unwrap());
 }
 
-fn write_fixture(archive: &Path) {
-    let cluster = TestCluster::start(SERVER_COUNT, 1);
+fn create_cluster(release: Release) -> TestCluster {
+    release.create_cluster(&ClusterOptions { server_count: SERVER_COUNT, ..ClusterOptions::default() })
+}
+
+fn write_fixture(archive: &Path, release: Release) {
+    let cluster = create_cluster(release);
+    cluster.start().unwrap();
     cluster.run_command("metadata remove meta-2");
     cluster.run_command("metadata remove meta-1");
     let writer = Writer {
@@ -244,9 +250,9 @@ fn write_fixture(archive: &Path) {
     run_tar(&cluster, "--create", archive, &[&options[..], &DISKS].concat());
 }
 
-fn verify_fixture(archive: &Path) -> TestCluster {
-    let cluster =
-        TestCluster::create(&ClusterOptions { server_count: SERVER_COUNT, ..ClusterOptions::default() });
+/// Runs `prepare` before the first access to a file.
+fn verify_fixture(archive: &Path, release: Release, prepare: impl FnOnce(&TestCluster)) -> TestCluster {
+    let cluster = create_cluster(release);
     let directory = cluster.get_directory();
     DISKS.iter().for_each(|disk| fs::remove_dir_all(directory.join(disk)).unwrap());
     run_tar(&cluster, "--extract", archive, &["--no-same-owner"]);
@@ -261,6 +267,7 @@ fn verify_fixture(archive: &Path) -> TestCluster {
     wait_until("the tier is at its new path", || {
         cluster.query_json("status")["tier"]["location"] == cluster.get_tier_directory().to_str().unwrap()
     });
+    prepare(&cluster);
 
     let expected: BTreeMap<String, Value> =
         serde_json::from_slice(&fs::read(directory.join("manifest.json")).unwrap()).unwrap();
@@ -331,23 +338,64 @@ fn convert_files(cluster: &TestCluster) {
     cluster.run_command("fsck");
 }
 
-#[test]
-fn data_directory_of_every_release_opens_with_all_its_bytes_and_converts_online() {
-    let archives = list_tree(Path::new(FIXTURE_DIRECTORY));
-    assert!(!archives.is_empty());
-    archives.iter().for_each(|archive| convert_files(&verify_fixture(archive)));
+fn finalize_upgrade(cluster: &TestCluster) {
+    wait_until("the upgrade is finalized", || {
+        cluster.build_command("upgrade finalize").output().unwrap().status.success()
+    });
 }
 
-/// With `STRIPEFS_WRITE_FIXTURE` set, the result becomes this version's fixture.
+/// Reads the files of one cluster before its finalization, and those of another after it.
+fn verify_upgrade(archive: &Path) {
+    thread::scope(|scope| {
+        scope.spawn(|| convert_files(&verify_fixture(archive, Release::Current, finalize_upgrade)));
+        let cluster = verify_fixture(archive, Release::Current, |_| {});
+        convert_files(&cluster);
+        finalize_upgrade(&cluster);
+        cluster.run_command("fsck");
+    });
+}
+
+fn list_fixtures() -> Vec<PathBuf> {
+    let archives = list_tree(Path::new(FIXTURE_DIRECTORY));
+    assert!(!archives.is_empty());
+    archives
+}
+
+#[test]
+fn data_directory_of_every_release_opens_with_all_its_bytes_and_converts_online() {
+    thread::scope(|scope| {
+        for archive in list_fixtures() {
+            let thread = thread::Builder::new().name(archive.file_name().unwrap().display().to_string());
+            thread.spawn_scoped(scope, move || verify_upgrade(&archive)).unwrap();
+        }
+    });
+}
+
+#[test]
+fn previous_release_opens_its_own_fixture() {
+    verify_fixture(list_fixtures().last().unwrap(), Release::Previous, |_| {});
+}
+
+/// A committed fixture lacks the commands that were added between its creation and its release.
+#[test]
+fn this_build_opens_a_fixture_that_the_previous_release_writes() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = directory.path().join("previous.tar.gz");
+    write_fixture(&archive, Release::Previous);
+    verify_fixture(&archive, Release::Current, finalize_upgrade);
+}
+
+/// With `STRIPEFS_WRITE_FIXTURE` set, the result becomes this version's fixture, unless that exists.
 #[test]
 fn this_build_reads_the_fixture_that_it_writes() {
     let directory = tempfile::tempdir().unwrap();
     let name = concat!(env!("CARGO_PKG_VERSION"), ".tar.gz");
     let archive = directory.path().join(name);
-    write_fixture(&archive);
-    verify_fixture(&archive);
+    write_fixture(&archive, Release::Current);
+    verify_fixture(&archive, Release::Current, |_| {});
     if std::env::var_os("STRIPEFS_WRITE_FIXTURE").is_some() {
-        fs::create_dir_all(FIXTURE_DIRECTORY).unwrap();
-        fs::copy(archive, Path::new(FIXTURE_DIRECTORY).join(name)).unwrap();
+        let path = Path::new(FIXTURE_DIRECTORY).join(name);
+        assert!(!path.exists(), "{path:?} exists; the fixture of a release never changes");
+        fs::copy(archive, path).unwrap();
     }
 }

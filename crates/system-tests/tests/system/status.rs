@@ -116,3 +116,29 @@ async fn refused_probes_do_not_count_a_server_as_down_before_its_heartbeats_do()
         assert!(administration.get_status().await.unwrap().servers[0].is_up, "{delay:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn placement_depends_on_its_seed_and_on_no_other_random_number() {
+    let list_primaries = async |seed, skipped_count| {
+        let mut options = stripefs_metadata::MetadataOptions::default();
+        options.controller.placement_seed = Some(seed);
+        let cluster = Cluster::start_with(options, |_, _| {}).await;
+        for _ in 0..skipped_count {
+            stripefs_runtime::Environment::get_random(&*cluster.environment);
+        }
+        let (client, mut primaries) = (cluster.start_client(WaitPolicy::Timeout).0, Vec::new());
+        for index in 0..8 {
+            let options = OpenOptions::for_creating(0o644);
+            let file = client.open_path(ROOT, format!("/{index}"), &options).await.unwrap();
+            file.write_at(0, create_data(1, 1)).await.unwrap();
+            let Ok(StripingReport::File { objects, .. }) = client.get_striping(file.get_id()).await else {
+                panic!("the file has no layout");
+            };
+            primaries.push(objects[0].replicas[0].server);
+        }
+        primaries
+    };
+    let primaries = list_primaries(1, 0).await;
+    assert_eq!(list_primaries(1, 5).await, primaries);
+    assert_ne!(list_primaries(2, 0).await, primaries);
+}
