@@ -16,7 +16,7 @@ use stripefs_protocol::metadata::{
     ClientDescription, ClusterStatus, DiskHealth, GetStatus, MetadataError, ServerState,
 };
 
-use crate::user::remove_tree_as_owner;
+use crate::user::run_as_owner;
 use crate::workload::ROOT_DIRECTORY_NAME;
 
 /// Longer than the expiry of a killed mount's session, which delays the deletion of replicas.
@@ -155,9 +155,14 @@ impl Administrator {
 
     /// Runs `fsck`, which may find nothing, and returns its summary.
     pub fn check_consistency(&self) -> Result<String> {
-        let Output { status, stdout, stderr } = self.run_command(&["fsck"])?;
+        self.run_successful_command(&["fsck"])
+    }
+
+    /// Returns the command's output.
+    pub fn run_successful_command(&self, arguments: &[&str]) -> Result<String> {
+        let Output { status, stdout, stderr } = self.run_command(arguments)?;
         let report = String::from_utf8_lossy(&[stdout, stderr].concat()).trim_end().to_owned();
-        ensure!(status.success(), "fsck ended with {status}:\n{report}");
+        ensure!(status.success(), "{} ended with {status}:\n{report}", arguments.join(" "));
         Ok(report)
     }
 
@@ -167,7 +172,9 @@ impl Administrator {
         println!("all {object_count} objects have all their copies");
         println!("fsck {}", self.check_consistency()?);
         let directory = mount_point.join(ROOT_DIRECTORY_NAME);
-        remove_tree_as_owner(&directory).with_context(|| format!("cannot remove {directory:?}"))?;
+        run_as_owner(&directory, || fs::remove_dir_all(&directory))
+            .flatten()
+            .with_context(|| format!("cannot remove {directory:?}"))?;
         let release_and_find_leak = |status: &ClusterStatus| {
             // The open files of a killed mount would otherwise stay for a day. A running client must release its own.
             _ = self.block_on(self.requests.evict_retained_sessions(|client| !is_running_locally(client)));

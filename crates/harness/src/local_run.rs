@@ -8,7 +8,7 @@ use std::process::{Child, Command};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -21,11 +21,14 @@ use stripefs_protocol::metadata::ConfigureTier;
 
 use crate::administrator::{Administrator, get_launcher};
 use crate::disk_image::DiskImage;
-use crate::injector::{FaultKind, Injector, REPAIR_GRACE_PERIOD};
+use crate::injector::{FaultKind, Injector, REPAIR_GRACE_PERIOD, Upgrade};
 use crate::workload::LoadOptions;
 
 /// Keeps a fault's stall apart from the previous fault's.
 const FAULT_GAP: Duration = Duration::from_millis(3500);
+
+/// The part of a run with `--previous-binary` that precedes the finalization.
+const MIXED_FRACTION: f64 = 0.7;
 
 /// Makes half of the servers evict their data from the page cache, and read it from the disk.
 const SMALL_WRITE_CACHE_BYTES: u64 = 16 << 20;
@@ -52,6 +55,9 @@ pub struct RunArguments {
     /// Each storage server's bandwidth limit, in MiB/s unless it has a suffix
     #[arg(long, value_name = "RATE")]
     bandwidth_limit: Option<Bandwidth>,
+    /// The stripefs of the previous release; nodes then change between it and this build until the upgrade is finalized
+    #[arg(long, value_name = "FILE")]
+    previous_binary: Option<PathBuf>,
     /// A new directory for the cluster, its logs, the history and the faults; the disks are kept on failure
     directory: PathBuf,
 }
@@ -98,7 +104,8 @@ impl RunArguments {
         let is_possible = |kind: &&FaultKind| match kind {
             FaultKind::LoseStorage => self.load.seconds >= 4 * REPAIR_GRACE_PERIOD.as_secs(),
             FaultKind::EmptyTwoStorage => self.load.parity_count >= 2,
-            _ if kind.hides_data() => false,
+            _ if kind.hides_data() || kind.is_scheduled() => false,
+            _ if kind.needs_previous_binary() => self.previous_binary.is_some(),
             _ => self.disk_images || !kind.needs_disk_images(),
         };
         let all_kinds = FaultKind::value_variants().iter().filter(is_possible);
@@ -106,8 +113,10 @@ impl RunArguments {
     }
 
     /// Injects faults until the load ends, and returns the failures of the `fsck` runs between them.
-    fn inject_faults(&self, mut injector: Injector) -> Result<Vec<anyhow::Error>> {
-        let deadline = Instant::now() + Duration::from_secs(self.load.seconds);
+    fn inject_faults(&self, injector: &mut Injector) -> Result<Vec<anyhow::Error>> {
+        let duration = Duration::from_secs(self.load.seconds);
+        let (deadline, finalization_time) =
+            (Instant::now() + duration, Instant::now() + duration.mul_f64(MIXED_FRACTION));
         let (mut kinds, mut failures) = (self.list_fault_kinds(), Vec::new());
         while !kinds.is_empty() {
             kinds.shuffle(&mut injector.random);
@@ -117,6 +126,11 @@ impl RunArguments {
                 injector.administrator.wait_for_redundancy()?;
                 let result = injector.administrator.check_consistency();
                 failures.extend(result.inspect_err(|error| eprintln!("{error}")).err());
+                if Instant::now() > finalization_time
+                    && injector.upgrade.as_ref().is_some_and(|upgrade| !upgrade.is_finalized)
+                {
+                    injector.finalize_upgrade()?;
+                }
                 if Instant::now() > deadline {
                     return Ok(failures);
                 }
@@ -129,6 +143,8 @@ impl RunArguments {
     }
 
     fn prepare_nodes(&self, cluster: &LocalCluster, disks: &mut BTreeMap<NodeName, DiskImage>) -> Result<()> {
+        // The first leader sets the cluster version.
+        self.previous_binary.iter().try_for_each(|binary| cluster.install_initial_executable(binary))?;
         for kind in NodeKind::ALL {
             for node in cluster.list_nodes(kind)? {
                 let directory = cluster.get_node_directory(node);
@@ -150,6 +166,7 @@ impl RunArguments {
     }
 
     fn run_cluster(&self, cluster: &LocalCluster, disks: &BTreeMap<NodeName, DiskImage>) -> Result<()> {
+        let upgrade = self.previous_binary.as_deref().map(Upgrade::new).transpose()?;
         cluster.start()?;
         let administrator = &Administrator::connect(cluster.get_directory())?;
         let path = cluster.get_directory().join("archive");
@@ -159,12 +176,22 @@ impl RunArguments {
         let (history_path, faults_path) =
             (self.directory.join("history"), self.directory.join("faults.jsonl"));
         let (random, output) = (SmallRng::seed_from_u64(self.load.seed), File::create(&faults_path)?);
+        let mut injector = Injector { cluster, administrator, disks, random, upgrade, output };
+        if injector.upgrade.is_some() {
+            cluster.stop()?;
+            NodeKind::ALL
+                .into_iter()
+                .try_for_each(|kind| injector.install_random_executables(&cluster.list_nodes(kind)?))?;
+            cluster.start()?;
+            administrator.wait_until_stoppable(None)?;
+        }
         let mut workload = self.start_workload(cluster, &history_path)?;
-        let injection_result = self.inject_faults(Injector { cluster, administrator, disks, random, output });
+        let injection_result = self.inject_faults(&mut injector);
         let fsck_failures = injection_result.inspect_err(|_| drop(workload.kill()))?;
         workload.wait()?;
         crate::check::check_files(&history_path, Some(&faults_path))?;
         fsck_failures.into_iter().try_for_each(Err)?;
+        injector.compare_states()?;
         administrator.settle_cluster(&cluster.get_mount_point(0))?;
         check_processes(cluster)
     }
@@ -172,6 +199,12 @@ impl RunArguments {
     pub fn run_command(self) -> Result<()> {
         if let Some(kind) = self.faults.iter().find(|kind| kind.needs_disk_images()) {
             ensure!(self.disk_images, "the fault {} needs --disk-images", kind.get_name());
+        }
+        if let Some(kind) = self.faults.iter().find(|kind| kind.needs_previous_binary()) {
+            ensure!(self.previous_binary.is_some(), "the fault {} needs --previous-binary", kind.get_name());
+        }
+        if let Some(kind) = self.faults.iter().find(|kind| kind.is_scheduled()) {
+            bail!("--faults cannot select {}, which the run schedules by itself", kind.get_name());
         }
         ensure!(
             self.load.parity_count >= 2 || !self.faults.contains(&FaultKind::EmptyTwoStorage),

@@ -25,12 +25,12 @@ pub fn switch_process_user(id: u32) -> io::Result<()> {
     Ok(set_parent_process_death_signal(death_signal)?)
 }
 
-/// Removes the tree `directory` as its owner, because the cluster may squash root.
-pub fn remove_tree_as_owner(directory: &Path) -> io::Result<()> {
+/// Runs `action` as the owner of `directory`, because the cluster may squash root.
+pub fn run_as_owner<T>(directory: &Path, action: impl FnOnce() -> T) -> io::Result<T> {
     // SAFETY: the call has no preconditions, and affects only this thread.
     let set_file_system_uid = |uid| unsafe { libc::setfsuid(uid) }.cast_unsigned();
     let previous_uid = set_file_system_uid(fs::metadata(directory)?.uid());
-    let result = fs::remove_dir_all(directory);
+    let result = action();
     set_file_system_uid(previous_uid);
-    result
+    Ok(result)
 }

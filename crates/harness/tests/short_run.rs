@@ -33,6 +33,7 @@ fn guarantees_hold_under_random_faults() {
         "-storage ",
         "increments under a lock: ",
         "violations: 0",
+        "all metadata replicas have the same ",
         "0 missing, 0 orphaned",
         "no replica remains",
     ] {

@@ -1,5 +1,7 @@
 //! Injects faults into a local cluster, one at a time, and only while the cluster is fully redundant.
 
+mod upgrade;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
@@ -17,6 +19,7 @@ use stripefs_local::{LocalCluster, NodeKind, NodeName};
 use stripefs_node::configuration::{Bandwidth, Configuration};
 use stripefs_protocol::metadata::{EvictSession, ListClients};
 
+pub use self::upgrade::Upgrade;
 use crate::administrator::Administrator;
 use crate::disk_image::{DiskImage, copy_directory};
 use crate::fault::Fault;
@@ -75,6 +78,16 @@ pub enum FaultKind {
     PauseWorker,
     ReplaceWorker,
     RollingRestart,
+    SwitchStorageRelease,
+    SwitchLeaderRelease,
+    SwitchFollowerRelease,
+    SwitchMountRelease,
+    #[value(hide = true)]
+    FinalizeUpgrade,
+    #[value(hide = true)]
+    CheckpointMetadata,
+    #[value(hide = true)]
+    CompareMetadata,
     PauseAllStorage,
     KillAllServers,
     KillEverything,
@@ -101,6 +114,19 @@ impl FaultKind {
         matches!(self, Self::OmitStorageDisks | Self::FailStorageReads)
     }
 
+    pub fn needs_previous_binary(self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self,
+            SwitchStorageRelease | SwitchLeaderRelease | SwitchFollowerRelease | SwitchMountRelease
+        )
+    }
+
+    /// Returns whether the run decides when it happens.
+    pub fn is_scheduled(self) -> bool {
+        matches!(self, Self::FinalizeUpgrade | Self::CheckpointMetadata | Self::CompareMetadata)
+    }
+
     pub fn needs_disk_images(self) -> bool {
         self as u8 >= Self::FillStorageDisk as u8
     }
@@ -111,6 +137,8 @@ pub struct Injector<'a> {
     pub administrator: &'a Administrator,
     pub disks: &'a BTreeMap<NodeName, DiskImage>,
     pub random: SmallRng,
+    /// `None` if all nodes run this build.
+    pub upgrade: Option<Upgrade>,
     /// Gets one line of JSON for each fault.
     pub output: File,
 }
@@ -130,15 +158,16 @@ impl Injector<'_> {
         let candidates = match kind {
             KillStorage | PauseStorage | StarveStorage | ThrottleStorage | RollBackStorage | EmptyStorage
             | CorruptStorage | LoseStorage | FillStorageDisk | ExhaustStorageDisk | SlowStorageDisk
-            | StallStorageDisk | FailStorageDisk | CutStoragePower => servers,
+            | StallStorageDisk | FailStorageDisk | CutStoragePower | SwitchStorageRelease => servers,
             KillLeader | PauseLeader | StarveLeader | RollBackLeader | EmptyLeader | StallLeaderDisk
-            | FailLeaderDisk => leaders,
-            KillFollower | PauseFollower => followers,
+            | FailLeaderDisk | SwitchLeaderRelease | FinalizeUpgrade => leaders,
+            KillFollower | PauseFollower | SwitchFollowerRelease => followers,
             KillMount | PauseMount | PauseMountRepeatedly | ExpireMount | EvictMount | KillWorker
-            | PauseWorker | ReplaceWorker => mounts,
+            | PauseWorker | ReplaceWorker | SwitchMountRelease => mounts,
             EmptyTwoStorage | OmitStorageDisks | FailStorageReads => {
                 return Ok(servers.sample(&mut self.random, 2).copied().collect());
             }
+            CheckpointMetadata | CompareMetadata => return Ok(replicas),
             PauseAllStorage => return Ok(servers),
             RollingRestart | KillAllServers | CutAllPower => return Ok([replicas, servers].concat()),
             KillEverything => return Ok([replicas, servers, mounts].concat()),
@@ -152,6 +181,7 @@ impl Injector<'_> {
         match kind {
             FaultKind::RollingRestart => self.restart_in_turn(&nodes),
             FaultKind::LoseStorage => self.lose_server(nodes[0]),
+            _ if kind.needs_previous_binary() => self.switch_release(kind, nodes[0]),
             _ => self.run_fault(kind, &nodes),
         }
     }
@@ -165,6 +195,24 @@ impl Injector<'_> {
             ExpireMount => SESSION_FAULT_DURATION,
             _ => Duration::from_secs_f64(FAULT_SECONDS[self.random.random_range(0..FAULT_SECONDS.len())]),
         };
+        // The other release then recovers what this one has left on the disk.
+        if matches!(
+            kind,
+            KillStorage
+                | KillLeader
+                | KillFollower
+                | KillMount
+                | KillAllServers
+                | KillEverything
+                | RollBackStorage
+                | RollBackLeader
+                | EmptyStorage
+                | EmptyLeader
+                | CutStoragePower
+                | CutAllPower
+        ) {
+            self.install_random_executables(nodes)?;
+        }
         let directory = cluster.get_data_directory(node);
         let start = get_unix_time();
         let freeze_disk = |duration| {
@@ -274,7 +322,15 @@ impl Injector<'_> {
                 nodes.iter().try_for_each(|node| disks[node].shut_down())?;
                 nodes.iter().try_for_each(|node| disks[node].remount_image())
             })?,
-            RollingRestart | LoseStorage => unreachable!("{kind:?} consists of several faults"),
+            RollingRestart
+            | LoseStorage
+            | SwitchStorageRelease
+            | SwitchLeaderRelease
+            | SwitchFollowerRelease
+            | SwitchMountRelease
+            | FinalizeUpgrade
+            | CheckpointMetadata
+            | CompareMetadata => unreachable!("{kind:?} has a method of its own"),
         }
         self.record_fault(kind, nodes, start)
     }
@@ -293,7 +349,12 @@ impl Injector<'_> {
             is_outage: kind.hides_data()
                 || matches!(
                     kind,
-                    EmptyTwoStorage | PauseAllStorage | KillAllServers | KillEverything | CutAllPower
+                    EmptyTwoStorage
+                        | PauseAllStorage
+                        | KillAllServers
+                        | KillEverything
+                        | CutAllPower
+                        | CompareMetadata
                 ),
             hides_data: kind.hides_data(),
             paused_mounts: list_mounts(&[PauseMount, PauseMountRepeatedly, ExpireMount]),
