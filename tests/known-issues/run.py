@@ -20,6 +20,7 @@ CASE_DIRECTORY = SUITE_DIRECTORY / "cases"
 TABLE_PATH = SUITE_DIRECTORY.parent.parent / "docs" / "known-issues.md"
 CPUS_PER_CASE = 4
 TIMEOUT_SECONDS = 420
+DEFAULT_ATTEMPT_COUNT = 30
 # The end of the namespaces removes a case's processes, mounts and data. As process 1, the shell reaps the daemons.
 ISOLATION_COMMAND = [
     *("unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"),
@@ -38,14 +39,14 @@ class Case:
 
 class Verdict(enum.Enum):
     EXPECTED_FAILURE = "failed as expected"
-    NOT_TRIGGERED = "passed; the bug is intermittent"
+    NOT_TRIGGERED = "FAILED: the intermittent bug did not show: improve the case, or remove it if the bug is fixed"
     FIXED = "FAILED: the bug is fixed: remove it from cases/, manifest.toml and docs/known-issues.md"
     OTHER_SYMPTOM = "FAILED: the symptom differs from manifest.toml"
     SETUP_FAILURE = "FAILED: the set-up failed"
     TIMEOUT = "FAILED: timeout"
 
     def is_accepted(self) -> bool:
-        return self in (Verdict.EXPECTED_FAILURE, Verdict.NOT_TRIGGERED)
+        return self is Verdict.EXPECTED_FAILURE
 
 
 def load_cases() -> dict[str, Case]:
@@ -105,7 +106,17 @@ def run_case(case: Case, binary_path: Path, cpus: list[int], timeout: float = TI
         return classify_result(case, exit_status, standard_output), error_file.read() + standard_output
 
 
-def run_cases(cases: list[Case], binary_path: Path) -> int:
+def repeat_case(case: Case, binary_path: Path, cpus: list[int], max_attempt_count: int) -> tuple[Verdict, str, int]:
+    """Repeat an intermittent `case` while it passes. Return the last verdict and output, and the number of attempts."""
+    attempt_count = 0
+    while True:
+        verdict, output = run_case(case, binary_path, cpus)
+        attempt_count += 1
+        if verdict is not Verdict.NOT_TRIGGERED or attempt_count >= max_attempt_count:
+            return verdict, output, attempt_count
+
+
+def run_cases(cases: list[Case], binary_path: Path, max_attempt_count: int = DEFAULT_ATTEMPT_COUNT) -> int:
     """Run `cases` concurrently, each on CPUs of its own, and return the number of rejected verdicts."""
     all_cpus = sorted(os.sched_getaffinity(0))
     idle_cpu_sets: queue.Queue[list[int]] = queue.Queue()
@@ -115,11 +126,12 @@ def run_cases(cases: list[Case], binary_path: Path) -> int:
     def report_case(case: Case) -> Verdict:
         cpus, start_time = idle_cpu_sets.get(), time.monotonic()
         try:
-            verdict, output = run_case(case, binary_path, cpus)
+            verdict, output, attempt_count = repeat_case(case, binary_path, cpus, max_attempt_count)
         finally:
             idle_cpu_sets.put(cpus)
         details = f"    {get_last_line(output)}" if verdict.is_accepted() else output
-        print(f"{case.script_path.stem}: {verdict.value} ({time.monotonic() - start_time:.0f} s)\n{details}", flush=True)
+        cost = f"attempt {attempt_count}, {time.monotonic() - start_time:.0f} s"
+        print(f"{case.script_path.stem}: {verdict.value} ({cost})\n{details}", flush=True)
         return verdict
 
     with ThreadPoolExecutor(idle_cpu_sets.qsize()) as executor:
@@ -129,7 +141,9 @@ def run_cases(cases: list[Case], binary_path: Path) -> int:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the stripefs to test")
-    parser.add_argument("names", nargs="*", help="the cases to run; the default is all")
+    parser.add_argument("names", nargs="*", help="the cases to run; the default is all deterministic ones")
+    parser.add_argument("--intermittent", action="store_true", help="make the intermittent cases the default")
+    parser.add_argument("--attempts", type=int, default=DEFAULT_ATTEMPT_COUNT, help="the most runs of an intermittent case")
     arguments, cases = parser.parse_args(), load_cases()
     names_by_source = {
         "manifest.toml": set(cases),
@@ -144,8 +158,9 @@ def main() -> int:
         parser.error(f"binary={arguments.binary} is not a file")
     if os.geteuid() != 0:
         parser.error("the cases create namespaces and mounts, and must run as root")
-    selected_cases = [cases[name] for name in arguments.names or cases]
-    failure_count = run_cases(selected_cases, arguments.binary.resolve())
+    default_names = [name for name, case in cases.items() if case.is_intermittent == arguments.intermittent]
+    selected_cases = [cases[name] for name in arguments.names or default_names]
+    failure_count = run_cases(selected_cases, arguments.binary.resolve(), arguments.attempts)
     print(f"known issues: {len(selected_cases) - failure_count} as expected, {failure_count} unexpected")
     return int(failure_count > 0)
 

@@ -32,7 +32,7 @@ class RunnerTest(unittest.TestCase):
             for is_intermittent in (False, True):
                 self.assertEqual(self.get_verdict(self.create_case(source, is_intermittent)), expected, source)
 
-    def test_only_an_intermittent_case_may_pass(self) -> None:
+    def test_only_an_intermittent_case_is_not_fixed_by_a_pass(self) -> None:
         self.assertEqual(self.get_verdict(self.create_case("")), Verdict.FIXED)
         self.assertEqual(self.get_verdict(self.create_case("", is_intermittent=True)), Verdict.NOT_TRIGGERED)
 
@@ -44,6 +44,20 @@ class RunnerTest(unittest.TestCase):
         cases = [self.create_case(source) for source in ("print('actual: EDQUOT'); exit(1)", "", "exit(1)", "exit(2)")]
         with contextlib.redirect_stdout(io.StringIO()):
             self.assertEqual(run.run_cases(cases, Path("unused")), 3)
+
+    def test_an_intermittent_case_is_repeated_until_it_shows(self) -> None:
+        source = """
+from pathlib import Path
+with Path(__file__).with_suffix('.count').open('a') as counter:
+    counter.write('x')
+    if counter.tell() == 3:
+        print('actual: EDQUOT')
+        exit(1)
+"""
+        for is_intermittent, max_attempt_count, expected_failure_count in [(True, 3, 0), (True, 2, 1), (False, 3, 1)]:
+            with contextlib.redirect_stdout(io.StringIO()):
+                failure_count = run.run_cases([self.create_case(source, is_intermittent)], Path("unused"), max_attempt_count)
+            self.assertEqual(failure_count, expected_failure_count)
 
     def test_differing_names_are_reported(self) -> None:
         markdown = "## Hangs\n\n| `mv` | `EDQUOT` | `first`, `second` |\n\nUse `third`.\n"
