@@ -339,9 +339,12 @@ fn convert_files(cluster: &TestCluster) {
 }
 
 fn finalize_upgrade(cluster: &TestCluster) {
+    let is_reported_as_due = || cluster.run_command("status").contains("upgrade: not finalized");
+    assert!(is_reported_as_due());
     wait_until("the upgrade is finalized", || {
         cluster.build_command("upgrade finalize").output().unwrap().status.success()
     });
+    assert!(!is_reported_as_due());
 }
 
 /// Reads the files of one cluster before its finalization, and those of another after it.

@@ -25,6 +25,7 @@ use stripefs_terminal::output::{escape_text, print_json, print_line};
 use stripefs_terminal::size::format_size;
 
 use super::top::{convert_rate, format_rate};
+use crate::commands::nodes::upgrade::fetch_next_step;
 
 /// A terminal's 24 lines, less the prompt.
 const SCREEN_LINE_COUNT: usize = 23;
@@ -104,6 +105,8 @@ pub struct Overview {
     pub damaged_files: Vec<NamedFile>,
     client_rate: Activity,
     scrubs: Vec<ReportScrub>,
+    /// The next step of an upgrade that is not finalized.
+    upgrade_step: Option<String>,
 }
 
 fn format_health(checks: &[HealthCheck]) -> Vec<String> {
@@ -147,11 +150,11 @@ impl Overview {
             administration.call(request)
         )?;
         let damaged_files = NamedFile::look_up_all(administration, status.data.damaged_files.clone()).await?;
-        let scrubs = match administration.fetch_cluster_version().await?.is_current() {
-            true => administration.call(ListScrubReports).await?,
-            false => Vec::new(),
+        let (scrubs, upgrade_step) = match administration.fetch_cluster_version().await?.is_current() {
+            true => (administration.call(ListScrubReports).await?, None),
+            false => (Vec::new(), fetch_next_step(administration).await?),
         };
-        Ok(Self { status, nodes, damaged_files, client_rate: activity.total_rate, scrubs })
+        Ok(Self { status, nodes, damaged_files, client_rate: activity.total_rate, scrubs, upgrade_step })
     }
 
     fn find_oldest_unverified_data(&self) -> Option<UnverifiedData<'_>> {
@@ -177,6 +180,7 @@ impl Overview {
             "age_seconds": data.age.as_secs(),
             "scrub_period_seconds": data.period.as_secs(),
         })));
+        document["pending_upgrade_step"] = json!(self.upgrade_step);
         document["throughput"] = convert_rate(&self.client_rate);
         document["throughput"]["copied_bytes_per_second"] = self.compute_copy_rate().into();
         document
@@ -243,6 +247,7 @@ impl Overview {
             if data.are_migrations_paused { ", all paused" } else { "" },
             format_size(self.compute_copy_rate())
         ));
+        lines.extend(self.upgrade_step.iter().map(|step| format!("upgrade: not finalized; {step}")));
         lines.push(format!("clients: {}, {}", status.session_count, format_rate(&self.client_rate)));
         lines
     }
@@ -332,6 +337,7 @@ mod tests {
                 nodes: Vec::new(),
                 damaged_files: Vec::new(),
                 client_rate: Activity::default(),
+                upgrade_step: Some("run `stripefs upgrade finalize`".into()),
                 scrubs: vec![ReportScrub {
                     server: Default::default(),
                     period: std::time::Duration::MAX,

@@ -86,6 +86,10 @@ fn describe_next_step(status: Option<&UpgradeStatus>) -> Option<String> {
     (!steps.is_empty()).then(|| steps.join("; "))
 }
 
+pub async fn fetch_next_step(administration: &Administration) -> Result<Option<String>> {
+    Ok(describe_next_step(detect_previous_leader(administration.call(GetUpgradeStatus).await)?.as_ref()))
+}
+
 fn convert_status(status: Option<&UpgradeStatus>) -> Value {
     let convert_node = |node: &NodeVersion| {
         let kind = if node.server_name.is_some() { "storage" } else { "metadata" };
