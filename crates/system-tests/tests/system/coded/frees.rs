@@ -46,7 +46,15 @@ async fn a_primary_that_was_unloaded_frees_codewords() {
 async fn hours_of_overwrites_lost_frees_and_killed_clients_leave_bounded_garbage() {
     const UNIT_COUNT: u64 = 6;
     let test = CodedFile::start(6, 1).await;
-    test.cluster.server_links[0].set_interceptor(|request| match request {
+    test.write_units(0, UNIT_COUNT).await;
+    let references = test.list_references().await;
+    let routes = test.get_grant().await.routes;
+    let address = routes[0].primary.address;
+    let is_affected =
+        |object| routes.iter().any(|route| route.object == object && route.primary.address == address);
+    let lost_free_count = references.iter().filter(|(_, object, _)| is_affected(*object)).count() as u64;
+    let index = (1..).position(|host| get_address(host) == address).unwrap();
+    test.cluster.server_links[index].set_interceptor(|request| match request {
         Request::Storage(StorageRequest::FreeFragments(_)) => Fault::Refuse,
         _ => Fault::None,
     });
@@ -68,8 +76,9 @@ async fn hours_of_overwrites_lost_frees_and_killed_clients_leave_bounded_garbage
         let peak = &mut hourly_peaks[round as usize / 60];
         *peak = test.count_stored_bytes().max(*peak);
     }
-    // Each hour writes 420 codewords.
-    assert!(hourly_peaks.iter().all(|peak| *peak <= 60 * CODEWORD_BYTES), "{hourly_peaks:?}");
+    // Each hour writes 420 codewords. The garbage of a round lasts for up to two sweep intervals of 10 rounds.
+    let max_bytes = (UNIT_COUNT + 21 * (lost_free_count + 1)) * CODEWORD_BYTES;
+    assert!(hourly_peaks.iter().all(|peak| *peak <= max_bytes), "{hourly_peaks:?} exceed {max_bytes}");
     test.file.close().await.unwrap();
     sleep_seconds(300).await;
     assert_eq!(test.count_stored_bytes(), UNIT_COUNT * CODEWORD_BYTES);
