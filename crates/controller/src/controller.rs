@@ -12,7 +12,9 @@ use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::archive::TierRecord;
 use stripefs_controller_state::record::tables::{Counters, FILES, SERVERS, TARGET_LINEAGES, TARGETS, TIER};
 use stripefs_controller_state::record::{FileOwner, FileRecord};
-use stripefs_layout::{BootTime, ClusterVersion, FileId, Generation, ServerId, TargetId, Timestamp};
+use stripefs_layout::{
+    BootTime, ClusterVersion, FileId, Generation, ServerId, SessionId, TargetId, Timestamp,
+};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::space::Reservations;
 use stripefs_protocol::metadata::{FileError, MetadataError, ResetTimes};
@@ -38,6 +40,8 @@ pub trait LayoutLocks: Send + Sync + 'static {
     fn revoke_locks(&self, file: FileId, generation: Generation);
     /// Returns whether a client may still hold a lock on `file` that is older than `generation`.
     fn has_older_lock(&self, file: FileId, generation: Generation) -> bool;
+    /// Returns a session that may have `file` open, and whose client has not been heard from after `time`.
+    fn find_silent_holder(&self, file: FileId, time: BootTime) -> Option<SessionId>;
     /// Returns whether a client holds `file` for writing. This only decides when the file is sealed.
     fn has_writers(&self, file: FileId) -> bool;
     /// Returns those of `files` that a client still has open after this call began. It omits those without an answer.

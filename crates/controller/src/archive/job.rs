@@ -16,6 +16,7 @@ use stripefs_protocol::metadata::{
     GetLayout, LayoutGrant, MetadataError, MigrationPhase, Route, RouteFailure,
 };
 use stripefs_protocol::storage::{ObjectAccess, StatObject, StorageError};
+use stripefs_protocol::timing::{SESSION_POLL_INTERVAL, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::{CallError, Lane};
 
 use crate::Controller;
@@ -224,6 +225,7 @@ impl Job {
             self.find_releasable_copy()?;
             let mut grant = self.fetch_grant(Vec::new()).await?;
             self.check_lost_objects(&grant).await?;
+            self.check_silent_holders(&grant).await?;
             let lost_objects =
                 Vec::from_iter(grant.routes.extract_if(.., |route| route.is_lost).map(|route| route.object));
             self.check_appends(&grant, copy.size).await?;
@@ -259,6 +261,30 @@ impl Job {
             ))),
             None => Ok(()),
         }
+    }
+
+    /// Fails if a client that cannot learn of the release may still read a lost object, from removed servers that this
+    /// leader cannot reach either. To them a partition is an outage of the metadata service, in which reads continue.
+    async fn check_silent_holders(&self, grant: &LayoutGrant) -> JobResult {
+        let Controller { cluster, locks, runtime, .. } = &*self.controller;
+        let may_be_served = |route: &Route| {
+            route.is_lost && cluster.read().get_server(route.primary.target).superseded_process_tick.is_some()
+        };
+        if !grant.routes.iter().any(may_be_served) {
+            return Ok(());
+        }
+        let start_time = runtime.get_boot_time();
+        while let Some(session) = locks.find_silent_holder(self.file, start_time) {
+            if runtime.get_boot_time() - start_time > UNREACHABLE_TIMEOUT {
+                return Err(JobError::Aborted(format!(
+                    "session {session} has the file open and does not answer, so it may still read from the removed \
+                     storage servers; reconnect its client, or stop that and run `client evict {session}` until \
+                     `client list` lacks it"
+                )));
+            }
+            runtime.sleep(SESSION_POLL_INTERVAL / 4).await;
+        }
+        Ok(())
     }
 
     /// Returns `None` if the file has no objects to free.

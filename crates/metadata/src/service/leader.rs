@@ -12,7 +12,9 @@ use stripefs_controller_state::command::copies::check_domain_count;
 use stripefs_controller_state::list_revoked_names;
 use stripefs_controller_state::record::FileOwner;
 use stripefs_flow::{CreditPool, Flow, Rounds, Window};
-use stripefs_layout::{BootTime, ClusterVersion, Coding, DEFAULT_COPY_COUNT, FileId, Generation, Timestamp};
+use stripefs_layout::{
+    BootTime, ClusterVersion, Coding, DEFAULT_COPY_COUNT, FileId, Generation, SessionId, Timestamp,
+};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{Create, MetadataError, NewFile, SetStriping};
 use stripefs_rpc::Transport;
@@ -90,6 +92,10 @@ impl LayoutLocks for SharedSessions {
 
     fn confirm_open_files(&self, files: Vec<FileId>) -> futures::future::BoxFuture<'_, Vec<FileId>> {
         Box::pin(super::removed_files::confirm_open_files(&self.table, &self.runtime, files))
+    }
+
+    fn find_silent_holder(&self, file: FileId, time: BootTime) -> Option<SessionId> {
+        self.table.lock().find_silent_holder(file, time)
     }
 
     fn get_generation_hold_end(&self, file: FileId) -> BootTime {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use stripefs_layout::{FileId, SessionId};
+use stripefs_layout::{BootTime, FileId, SessionId};
 
 use super::SessionTable;
 use crate::state::retentions::RetainFiles;
@@ -17,6 +17,18 @@ impl SessionTable {
 
     pub fn has_retention(&self, id: SessionId) -> bool {
         self.retentions.contains_key(&id)
+    }
+
+    /// Returns a session that may have `file` open, and whose client has not been heard from after `time`.
+    pub fn find_silent_holder(&self, file: FileId, time: BootTime) -> Option<SessionId> {
+        let mut silent =
+            self.sessions.iter().filter(|(_, session)| !session.is_closed && session.contact_time <= time);
+        let holder = silent.find(|(_, session)| {
+            session.locked_files.contains_key(&file)
+                || (session.has_unknown_locks && session.open_files.list_files().any(|listed| listed == file))
+        });
+        let find_retention = || self.retentions.iter().find(|(_, files)| files.binary_search(&file).is_ok());
+        holder.map(|(id, _)| *id).or_else(|| find_retention().map(|(id, _)| *id))
     }
 
     /// Records that the client needs no file of the session `id`. Returns false if the session has ended.

@@ -125,6 +125,39 @@ async fn a_release_is_refused_while_removed_servers_still_serve_the_file() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_release_is_refused_until_a_client_that_may_reach_the_removed_servers_returns_or_is_evicted() {
+    for is_evicted in [false, true] {
+        let fixture = Fixture::start().await;
+        fixture.run_action(ArchiveAction::Archive).await.unwrap();
+        let (reader, link) = fixture.cluster.open_file().await;
+        assert_eq!(read_runs(&reader).await, [(1, SIZE)]);
+        link.set_interceptor(|request| match request {
+            Request::Metadata(_) => Fault::Refuse,
+            Request::Storage(_) => Fault::None,
+        });
+        // The leader cannot tell these servers from ones that are cut off together with the reader.
+        let (servers, addresses): (Vec<_>, Vec<_>) = fixture.list_replicas().await.into_iter().unzip();
+        addresses.into_iter().for_each(|address| fixture.cluster.stop_server(address));
+        sleep_seconds(5).await;
+        let administration = fixture.client.get_administration();
+        administration.call(SetServerState { servers, state: ServerState::Removed }).await.unwrap();
+        for session_state in ["silent", "retained"] {
+            let error = fixture.run_action(ArchiveAction::Release).await.expect_err(session_state);
+            assert!(error.contains("has the file open and does not answer"), "{session_state}: {error}");
+            sleep_seconds(60).await;
+        }
+        if is_evicted {
+            administration.evict_retained_sessions(|_| true).await.unwrap();
+        } else {
+            link.clear_interceptor();
+            sleep_seconds(10).await;
+        }
+        fixture.run_action(ArchiveAction::Release).await.unwrap();
+        assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_release_ends_a_restripe_whose_source_is_damaged() {
     let fixture = Fixture::start().await;
     fixture.run_action(ArchiveAction::Archive).await.unwrap();

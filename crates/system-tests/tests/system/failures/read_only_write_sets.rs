@@ -74,3 +74,20 @@ async fn reads_wait_for_the_histories_that_exceed_the_limit() {
     assert!(tokio::join!(writes, outage).0.iter().all(Result::is_ok));
     assert_eq!(count_readable_files().await, 9);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_whole_write_set_serves_reads_while_no_node_reaches_the_metadata_service_for_minutes() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 3).await;
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    for link in cluster.server_links.iter().chain([&link]) {
+        link.set_interceptor(|request| match request {
+            Request::Metadata(_) => Fault::Refuse,
+            Request::Storage(_) => Fault::None,
+        });
+    }
+    let _connect = cluster.disconnect_server(get_address(METADATA_HOST));
+    sleep_seconds(300).await;
+    assert_eq!(file.read_at(0, 10).await, Ok(create_data(1, 10)));
+}
