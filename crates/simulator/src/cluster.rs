@@ -243,6 +243,7 @@ impl Cluster {
                 .filter(|_| !self.is_overloaded && self.get_random().draw_bool(0.3)),
             idle_timeout: self.get_random().draw_duration(300.0..20_000.0),
             scrub_interval: self.get_random().draw_duration(3000.0..30_000.0),
+            scrub_period: Duration::from_secs(960),
             free_delay: self.get_random().draw_duration(1.0..3000.0),
             defect: match self.defect {
                 Some(Defect::Coding(CodingDefect::ListBeforeFence)) => {

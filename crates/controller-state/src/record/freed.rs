@@ -1,17 +1,18 @@
 //! What is kept of the objects that a restripe or a release has replaced and freed.
 //!
 //! A client's layout lock keeps such objects until its writes to them have answers. If its session expires
-//! first, only this record can tell it whether a write was applied.
+//! first, only this record can tell it whether a write was applied. So the records of a file with such an absent
+//! holder stay until that returns or is evicted, or the file is deleted.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, View};
-use stripefs_layout::{FileId, ObjectId, Timestamp, intersect_ranges};
+use stripefs_layout::{FileId, ObjectId, SessionId, Timestamp, intersect_ranges};
 use stripefs_protocol::history::{WriteId, WriteStatus, WriteTable};
 use stripefs_protocol::metadata::{Erasures, FreedErasures, FreedWrite};
 
-use super::tables::{FREED_OBJECT_TIMES, FREED_OBJECTS};
+use super::tables::{ABSENT_HOLDERS, FILES, FREED_OBJECT_TIMES, FREED_OBJECTS};
 
 /// As long as the results of metadata changes are kept.
 const RETENTION_SECONDS: u64 = 24 * 3600;
@@ -36,11 +37,48 @@ pub(crate) fn record_freed_object(
     {
         if now.saturating_sub(time) > RETENTION_SECONDS {
             FREED_OBJECT_TIMES.delete_row(transaction, &time_key);
-            FREED_OBJECTS.delete_row(transaction, &old_key);
+            if has_absent_holder(transaction, old_key.0)? {
+                FREED_OBJECT_TIMES.put_row(transaction, &(now, old_key), &());
+            } else {
+                FREED_OBJECTS.delete_row(transaction, &old_key);
+            }
         }
     }
     FREED_OBJECTS.put_row(transaction, &key, record);
     FREED_OBJECT_TIMES.put_row(transaction, &(now, key), &());
+    Ok(())
+}
+
+pub fn has_absent_holder(view: &dyn View, file: FileId) -> Result<bool, StoreError> {
+    Ok(ABSENT_HOLDERS.get_row(view, &file)?.is_some())
+}
+
+/// Records that `session` has expired with `file` open.
+pub fn add_absent_holder(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+    session: SessionId,
+) -> Result<(), StoreError> {
+    if crate::get_cluster_version(transaction)?.is_current() && FILES.get_row(transaction, &file)?.is_some() {
+        let mut sessions = ABSENT_HOLDERS.get_row(transaction, &file)?.unwrap_or_default();
+        sessions.insert(session);
+        ABSENT_HOLDERS.put_row(transaction, &file, &sessions);
+    }
+    Ok(())
+}
+
+pub fn remove_absent_holders(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+    is_removed: impl Fn(SessionId) -> bool,
+) -> Result<(), StoreError> {
+    let Some(mut sessions) = ABSENT_HOLDERS.get_row(transaction, &file)? else { return Ok(()) };
+    sessions.retain(|session| !is_removed(*session));
+    if sessions.is_empty() {
+        ABSENT_HOLDERS.delete_row(transaction, &file);
+    } else {
+        ABSENT_HOLDERS.put_row(transaction, &file, &sessions);
+    }
     Ok(())
 }
 

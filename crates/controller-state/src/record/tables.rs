@@ -1,9 +1,11 @@
 //! The controller's tables, which use the tags from 128.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Table, View};
 use stripefs_layout::{
-    ArchiveCopyId, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ServerId, TargetId,
+    ArchiveCopyId, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ServerId, SessionId, TargetId,
 };
 use stripefs_protocol::archive::ChunkRun;
 use stripefs_protocol::metadata::RebalanceStatus;
@@ -42,6 +44,8 @@ pub const REBALANCE_QUOTAS: Table<(), (u64, Quotas)> = Table::new(151);
 pub const FREED_OBJECTS: Table<(FileId, ObjectId), FreedObject> = Table::new(158);
 /// Keyed by the wall time at which the object was freed, in seconds.
 pub const FREED_OBJECT_TIMES: Table<(u64, (FileId, ObjectId)), ()> = Table::new(159);
+/// The sessions that have expired with the file open, and whose client has neither returned nor been evicted.
+pub const ABSENT_HOLDERS: Table<FileId, BTreeSet<SessionId>> = Table::new(237);
 
 pub const TIER: Table<(), TierRecord> = Table::new(160);
 /// Every copy that a file record references.

@@ -188,6 +188,7 @@ impl<'a> FileUpdate<'a> {
         self.delete_proven_size()?;
         self.delete_seal_end()?;
         FILES.delete_row(self.transaction, &self.file);
+        super::freed::remove_absent_holders(self.transaction, self.file, |_| true)?;
         self.update_indexes(&IndexEntries::default(), false)
     }
 

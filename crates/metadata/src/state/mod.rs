@@ -371,10 +371,7 @@ fn apply_change(
             files.into_iter().try_for_each(|file| namespace::delete_orphan(transaction, file, now)),
         ),
         Change::RetainFiles(request) => encode_response(retentions::retain_files(transaction, request)),
-        Change::ReleaseFiles(session) => {
-            retentions::release_files(transaction, session);
-            Ok(Bytes::new())
-        }
+        Change::ReleaseFiles(session) => encode_response(retentions::release_files(transaction, session)),
         Change::UpdateOpenFiles(updates) => {
             encode_response(open_files::update_open_files(transaction, &updates))
         }

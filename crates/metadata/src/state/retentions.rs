@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::Transaction;
+use stripefs_controller_state::record::freed::{add_absent_holder, remove_absent_holders};
 use stripefs_layout::{FileId, SessionId};
 use stripefs_protocol::metadata::ClientDescription;
 
@@ -47,13 +48,22 @@ pub(crate) fn retain_files(
         };
         RETENTIONS.put_row(transaction, &session, &retention);
         RETAINED_FILES.put_row(transaction, &session, &files);
+        files.into_iter().try_for_each(|file| add_absent_holder(transaction, file, session))?;
     }
     Ok(())
 }
 
-pub(crate) fn release_files(transaction: &mut dyn Transaction, session: SessionId) {
+pub(crate) fn release_files(transaction: &mut dyn Transaction, session: SessionId) -> Result<()> {
+    // A retention that has timed out says nothing about its client, which may still return with an unanswered write.
+    let retention = RETENTIONS.get_row(transaction, &session)?;
+    if retention.is_some_and(|retention| retention.sweep_count <= RETENTION_SWEEP_COUNT) {
+        for file in RETAINED_FILES.get_row(transaction, &session)?.unwrap_or_default() {
+            remove_absent_holders(transaction, file, |holder| holder == session)?;
+        }
+    }
     RETENTIONS.delete_row(transaction, &session);
     RETAINED_FILES.delete_row(transaction, &session);
+    Ok(())
 }
 
 pub(crate) fn advance_sweep_timer(transaction: &mut dyn Transaction, step: Duration) -> Result<bool> {

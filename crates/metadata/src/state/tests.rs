@@ -93,6 +93,37 @@ fn a_retention_expires_a_day_after_its_session() {
     assert_eq!(decode_value(&apply_change(Change::SweepRetentions)), Ok(vec![session]));
 }
 
+#[test]
+fn a_file_has_an_absent_holder_until_that_returns_or_the_file_is_deleted() {
+    use stripefs_controller_state::record::freed::has_absent_holder;
+    for sweep_count in [0, retentions::RETENTION_SWEEP_COUNT + 1] {
+        let (mut view, session) = open_first_session();
+        let Change::Create(create) = build_create() else { unreachable!() };
+        let create = Create { new_file: NewFile::Regular { striping: None }, ..create };
+        let reply = apply_in_term(&mut view, 1, Change::Create(create.clone())).unwrap();
+        let file = decode_value::<Attributes>(&reply).unwrap().file;
+        let retention = retentions::RetainFiles { session, files: vec![file], has_unknown_locks: false };
+        let changes = [Change::RetainFiles(retention), Change::EndSession(session)].into_iter();
+        let sweeps = (0..sweep_count).map(|_| Change::SweepRetentions);
+        changes.chain(sweeps).for_each(|change| drop(apply_in_term(&mut view, 1, change).unwrap()));
+        assert_eq!(has_absent_holder(&view, file), Ok(true));
+        apply_in_term(&mut view, 1, Change::ReleaseFiles(session)).unwrap();
+        assert_eq!(has_absent_holder(&view, file), Ok(sweep_count > 0));
+
+        let Create { id, user, parent, name, .. } = create;
+        let unlink = stripefs_protocol::metadata::Unlink {
+            id: RequestId { number: 1, ..id },
+            user,
+            parent,
+            name,
+            is_directory: false,
+        };
+        apply_in_term(&mut view, 1, Change::Unlink(unlink)).unwrap();
+        apply_in_term(&mut view, 1, Change::DeleteOrphans(vec![file])).unwrap();
+        assert_eq!(has_absent_holder(&view, file), Ok(false));
+    }
+}
+
 /// Counts the bytes of the rows that are read or written.
 struct MeteredView(MemoryView, AtomicUsize);
 

@@ -154,9 +154,7 @@ async fn an_overflow_does_not_refill_a_hole_in_the_freed_objects() {
     assert_eq!(runs.await, [(1, UNIT), (2, UNIT + 5), (0, 5 * UNIT - 5), (2, UNIT), (3, 10)]);
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the applied write has failed with EIO")]
 async fn a_write_succeeds_after_a_partition_of_over_a_day() {
     let setup = Setup::start(1).await;
     let (client, link) = setup.cluster.start_client(WaitPolicy::Forever);
@@ -180,9 +178,5 @@ async fn a_write_succeeds_after_a_partition_of_over_a_day() {
     };
     let (result, ()) = tokio::join!(writer.write_at(0, create_data(2, 10)), restripe_twice);
     assert_eq!(read_runs(&setup.file).await, [(2, 10), (1, UNIT - 10)]);
-    assert_ne!(
-        result.map_err(|error| error.get_errno()),
-        Err(libc::EIO),
-        "the applied write has failed with EIO"
-    );
+    assert_eq!(result, Ok(()));
 }
