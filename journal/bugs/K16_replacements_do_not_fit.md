@@ -19,5 +19,19 @@ replicas away.
 placement, overwrites right after the loss split one object between two replacements, and it stayed degraded. A reserve of one
 object for each target would cover this, but objects have no maximum size, so no fixed share of a pool does.
 
+**Tried and rejected.** The headroom also held one replica for each remaining target. A heartbeat has no largest size, so the attempt took the largest
+of the targets' mean sizes. Four servers of 64 MiB, which offer 96 MiB, were filled in virtual time, and one was stopped.
+
+| Files | Written without the reserve | Degraded objects | Written with it | Degraded objects |
+|---|--:|--:|--:|--:|
+| 5 MiB, 1 stripe | 96 MiB | 6 | 89 MiB | 0 |
+| 8 MiB, 1 stripe | 96 MiB | 2 | 84 MiB | 0 |
+| 13 MiB, 1 stripe | 96 MiB | 2 | 76 MiB | 0 |
+| 8 MiB, 4 stripes | 97 MiB | 21 | 94 MiB | 0 |
+| One file, 4 stripes | 98 MiB | 2 | 71 MiB | 0 |
+
+So the reserve works, but the offer then falls while a file grows: one large file gets 74% of what `df` has shown. Ten of the 35 space tests failed, among
+them `large_files_get_the_space_that_is_offered`. Many small files would also lower the mean, and so the reserve. A fix that keeps the offer must rebuild an object in parts.
+
 `fallocate` still reserves nothing. A write takes new space even over existing data, at a rate that depends on its length, so no
 reservation of a range could promise that it succeeds.
