@@ -20,6 +20,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The migration scheduler](migration-scheduler.md)
 - [Hot files](hot-files.md)
 - [Restripe through backed objects](restripe.md)
+- [Backed objects count their source's data as extents](unfilled-extents.md)
 - [Coded fills and repacks](repack.md)
 - [The leader's syncs of shards](shard-syncs.md)
 - [Syncs, frees and verification on the storage server](shard-maintenance.md)

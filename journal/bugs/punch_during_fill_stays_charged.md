@@ -1,4 +1,4 @@
-# Bytes that are punched during a fill stay charged (open)
+# Bytes that are punched during a fill stay charged
 
 **Found by.** An independent tester (a model).
 
@@ -7,8 +7,7 @@ fitted the quota got `EDQUOT`. A limited restore showed it too.
 
 **Cause.** `estimate_stored_bytes` never returns less than the backing's bytes, which no punch lowers.
 
-**Fix.** Not fixed. Subtracting the punched length would also subtract holes, so a user could hide a sparse file's
-data from its quota. The exact count needs a map of the backing for each punch, as for [writes into holes](quota_omits_unfilled_bytes.md).
-The attempt there that counts from the objects' maps would also omit punched bytes, but made a `stat` take seconds.
+**Fix.** The objects store the source's map as [unfilled extents](../unfilled-extents.md), which a punch removes like any others. Subtracting the punched length
+would also have subtracted holes, so a user could have hidden a sparse file's data from its quota.
 
-**Test.** The expected-failure test `punch_during_fill_stays_charged`.
+**Test.** `hole_writes_punches_and_truncates_count_exactly_during_a_fill`.

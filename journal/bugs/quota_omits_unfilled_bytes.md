@@ -15,8 +15,8 @@
 **Tried and replaced.** Adding all written bytes, up to the size. A reviewer (a model) showed that overwrites of a sparse file then
 counted twice, and gave other files `EDQUOT` (`sparse_overwrite_during_fill_gets_edquot`).
 
-**Not fixed.** Writes into the holes of a sparse file are charged only as the fill proceeds
-(`hole_writes_during_fill_are_not_counted`). Telling them from overwrites needs a map of the backing for each write.
+**Fixed later.** Writes into the holes of a sparse file were charged only as the fill proceeded. Telling them from overwrites needs a map of the backing,
+which the objects now store as [unfilled extents](../unfilled-extents.md). Two earlier attempts follow.
 
 **Tried and rejected.** The primary recorded the written ranges, and compared them with the source's map at each `stat` and `Configure`.
 By a review of its source, a silent source then delayed each of those, and so each failover, by a timeout of 200 ms, after which the count

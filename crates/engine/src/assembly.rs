@@ -101,8 +101,8 @@ pub(crate) fn assemble_read<D: Data + Clone>(
         newer.map(|run| run.range.end - run.range.start).sum::<u64>() == range.end - range.start
     });
     let backed_range = intersect_ranges(&range, &backed_range);
-    let mapped_ranges =
-        runs.iter().filter(|_| !backed_range.is_empty()).map(|run| run.range.clone()).collect();
+    let mapped_runs = runs.iter().filter(|run| !backed_range.is_empty() && !run.is_unfilled());
+    let mapped_ranges = mapped_runs.map(|run| run.range.clone()).collect();
     let data = assemble_payload(range, runs, |run, data, buffer| {
         let mut offset = run.range.start;
         for (part, bytes) in list_copied_parts(run, copies) {

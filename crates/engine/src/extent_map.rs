@@ -7,7 +7,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{Sequence, Stripe, intersect_ranges};
 use stripefs_protocol::coding::ReferenceSlice;
-use stripefs_protocol::history::{Data, Extent};
+use stripefs_protocol::history::{Data, Extent, ExtentKind};
 
 use crate::stored_content::{EncodedBytes, StoredContent};
 
@@ -20,7 +20,7 @@ pub(crate) struct Run<D> {
     pub is_fill: bool,
     /// The offset of the first byte of `data`, which is at or before `range.start`.
     pub origin: u64,
-    /// `None` is a tombstone.
+    /// See [`Extent::data`].
     pub data: Option<StoredContent<D>>,
 }
 
@@ -30,6 +30,14 @@ impl<D: Data + Clone> Run<D> {
             range.end = range.end.min(range.start.saturating_add(data.get_length()));
         }
         Self { origin: range.start, range, sequence, is_fill, data }
+    }
+
+    fn get_kind(&self) -> ExtentKind {
+        ExtentKind::new(self.is_fill, self.data.is_some())
+    }
+
+    pub fn is_unfilled(&self) -> bool {
+        self.get_kind() == ExtentKind::Unfilled
     }
 
     pub fn clip_to(&self, range: &Range<u64>) -> Self {
@@ -60,7 +68,11 @@ impl<D: Data + Clone> Run<D> {
     }
 
     pub fn count_owned_bytes(&self, stripe: &Stripe) -> u64 {
-        self.data.as_ref().map_or(0, |_| stripe.count_owned_bytes(self.range.clone()))
+        if self.data.is_some() || self.is_unfilled() {
+            stripe.count_owned_bytes(self.range.clone())
+        } else {
+            0
+        }
     }
 
     /// Counts the owned bytes that a client has written past the end of the object's backing. A truncate that lowers that end
@@ -74,7 +86,11 @@ impl<D: Data + Clone> Run<D> {
     }
 
     pub fn count_coded_bytes(&self, stripe: &Stripe) -> u64 {
-        if self.get_bytes().is_some() { 0 } else { self.count_owned_bytes(stripe) }
+        if matches!(self.data, Some(StoredContent::Reference(_))) {
+            self.count_owned_bytes(stripe)
+        } else {
+            0
+        }
     }
 
     /// Returns the parts of this run before and after `range`.
@@ -95,7 +111,7 @@ impl<D: Data + Clone> Run<D> {
         let mut start = self.range.start;
         for run in existing {
             let run = run?;
-            if (!run.is_fill, run.sequence) > (!self.is_fill, self.sequence) {
+            if (run.get_kind(), run.sequence) > (self.get_kind(), self.sequence) {
                 parts.push(self.clip_to(&(start..run.range.start)));
                 start = run.range.end;
             } else {

@@ -440,7 +440,7 @@ impl Store for MemoryStore {
         })
     }
 
-    fn map_range(
+    fn list_runs(
         &self,
         replica: ReplicaId,
         range: Range<u64>,

@@ -45,13 +45,21 @@ pub struct ReplicaInfo {
     pub damaged_versions: VersionSet,
     /// The file data on this disk, which excludes the bytes of references.
     pub stored_bytes: u64,
-    /// The file data within the object's stripe, with the bytes of references and without the overflow of appends.
+    /// The file data within the object's stripe, with the bytes of references and unfilled extents, and without the overflow
+    /// of appends.
     pub owned_bytes: u64,
     /// The part of `owned_bytes` that references hold.
     pub coded_bytes: u64,
     /// The part of `owned_bytes` that lies past the end of the object's backing.
     pub written_bytes: u64,
     pub file_label: FileLabel,
+}
+
+impl ReplicaInfo {
+    /// Returns `owned_bytes` without the unfilled extents. While any remain, it includes the overflow of appends.
+    pub fn get_filled_bytes(&self) -> u64 {
+        self.owned_bytes.min(self.stored_bytes + self.coded_bytes)
+    }
 }
 
 /// One atomic snapshot of a range.
@@ -138,13 +146,25 @@ pub trait Store: Send + Sync + 'static {
     ) -> Result<(Vec<Extent>, u64), StoreError>;
 
     /// Returns the first `limit` runs within `range`, and the offset up to which the list is complete.
-    /// Reads the disk.
-    fn map_range(
+    /// An unfilled extent has both `is_tombstone` and `is_fill`. Reads the disk.
+    fn list_runs(
         &self,
         replica: ReplicaId,
         range: Range<u64>,
         limit: usize,
     ) -> Result<(Vec<MappedRange>, u64), StoreError>;
+
+    /// Like [`Self::list_runs`], but only with the runs that determine the content, so a page can be empty.
+    fn map_range(
+        &self,
+        replica: ReplicaId,
+        range: Range<u64>,
+        limit: usize,
+    ) -> Result<(Vec<MappedRange>, u64), StoreError> {
+        let (mut runs, end) = self.list_runs(replica, range, limit)?;
+        runs.retain(|run| !(run.is_tombstone && run.is_fill));
+        Ok((runs, end))
+    }
 
     /// Fails with [`StoreError::MissingReplica`] for the replica of an object too. Reads the disk, unless the
     /// shard was used recently.

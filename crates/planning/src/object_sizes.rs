@@ -92,7 +92,7 @@ impl ObjectSizes {
             };
         };
         let (inline_bytes, coded_bytes) = (inline_bytes.unwrap_or(0), coded_bytes.unwrap_or(0));
-        let unfilled_bytes = estimate_share(record.get_backed_bytes(), backing.length)
+        let unfilled_bytes = estimate_share(record.estimate_fill_bytes(), backing.length)
             .saturating_sub(inline_bytes.saturating_add(coded_bytes));
         // Short extents stay inline, which only the fill's progress shows.
         if record.list_groups(false).next().is_none() || inline_bytes > coded_bytes {

@@ -45,7 +45,8 @@ pub struct FrozenObject {
     pub replicas: Vec<ReplicaLocation>,
 }
 
-/// Makes a primary fill its object from the backing, for about `duration`. The next call resumes the fill.
+/// Makes a primary fill its object from the backing, for about `duration`. The next call resumes the fill. With a
+/// zero `duration` it only reports the progress.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FillObject {
     pub primary: ReplicaLocation,
@@ -76,4 +77,14 @@ pub struct MapReplica {
     pub sequence: Sequence,
     pub stripe: Stripe,
     pub range: Range<u64>,
+}
+
+/// Makes a primary commit [`crate::history::Mutation::MarkUnfilled`] for the first data of its backing from `offset` on.
+/// The response is the offset of the next call, or `None` after the last data.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MapBacking {
+    pub primary: ReplicaLocation,
+    /// The generation in which the object became backed.
+    pub generation: Generation,
+    pub offset: u64,
 }

@@ -80,6 +80,10 @@ pub enum Mutation<D = Content> {
         end: u64,
     },
     Placeholder(Placeholder),
+    /// The backing has data in `ranges`. This only makes those bytes count before they are filled.
+    MarkUnfilled {
+        ranges: Vec<Range<u64>>,
+    },
 }
 
 /// What a mutation does to the bytes of an object.
@@ -104,7 +108,10 @@ impl<D: Data> Mutation<D> {
             | Self::Append { offset, data, .. }
             | Self::CopyOverflow { offset, data } => Some(Effect::Store { offset: *offset, data }),
             Self::Punch { range } => Some(Effect::Erase(range.clone())),
-            Self::Extend { .. } | Self::AdvanceFill { .. } | Self::Placeholder(_) => None,
+            Self::Extend { .. }
+            | Self::AdvanceFill { .. }
+            | Self::Placeholder(_)
+            | Self::MarkUnfilled { .. } => None,
             Self::ChangeGeneration(change) => {
                 change.truncate_offset.map(|offset| Effect::Erase(offset..u64::MAX))
             }
@@ -153,6 +160,7 @@ impl<D> Entry<D> {
             Mutation::AdvanceFill { end } => Mutation::AdvanceFill { end },
             Mutation::ChangeGeneration(change) => Mutation::ChangeGeneration(change),
             Mutation::Placeholder(placeholder) => Mutation::Placeholder(placeholder),
+            Mutation::MarkUnfilled { ranges } => Mutation::MarkUnfilled { ranges },
         };
         let Self { version, write_id, modification_time, .. } = self;
         Ok(Entry { version, write_id, modification_time, mutation })
@@ -240,7 +248,7 @@ impl ObjectAttributes {
                 self.copied_overflows
                     .drain(..self.copied_overflows.len().saturating_sub(MAX_COPIED_OVERFLOW_COUNT));
             }
-            Mutation::Punch { .. } | Mutation::Fill { .. } => {}
+            Mutation::Punch { .. } | Mutation::Fill { .. } | Mutation::MarkUnfilled { .. } => {}
             Mutation::AdvanceFill { end } => self.backed_range.start = self.backed_range.start.max(*end),
             Mutation::Extend { size } => self.size = self.size.max(*size),
             Mutation::ChangeGeneration(change) => {
@@ -401,18 +409,52 @@ impl ObjectState {
     }
 }
 
-/// Bytes that one committed mutation left in an object. For each byte, the highest sequence wins,
-/// except that a fill loses to every extent that is not one.
+/// Bytes that one committed mutation left in an object. For each byte, the highest [`ExtentKind`] wins, and
+/// within it the highest sequence.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Extent<D = Content> {
     pub sequence: Sequence,
     pub is_fill: bool,
     pub range: Range<u64>,
-    /// `None` is a tombstone, which reads as zeros.
+    /// `None` is a tombstone, which reads as zeros, or with `is_fill` an [`ExtentKind::Unfilled`].
     pub data: Option<D>,
 }
 
+/// In ascending order of precedence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ExtentKind {
+    /// Data that is only in the backing. It counts toward the file's bytes, but reads and maps ignore it.
+    Unfilled,
+    Fill,
+    /// A write or a tombstone.
+    Change,
+}
+
+impl ExtentKind {
+    pub fn new(is_fill: bool, has_data: bool) -> Self {
+        match (is_fill, has_data) {
+            (true, false) => Self::Unfilled,
+            (true, true) => Self::Fill,
+            (false, _) => Self::Change,
+        }
+    }
+}
+
+impl<D> Extent<D> {
+    pub fn get_precedence(&self) -> (ExtentKind, Sequence) {
+        (ExtentKind::new(self.is_fill, self.data.is_some()), self.sequence)
+    }
+}
+
 impl<D: Data + Clone> Entry<D> {
+    /// Returns [`Self::get_extent`], or the unfilled extents.
+    pub fn list_extents(&self) -> impl Iterator<Item = Extent<D>> {
+        let ranges = if let Mutation::MarkUnfilled { ranges } = &self.mutation { &ranges[..] } else { &[] };
+        let create_extent =
+            |range| Extent { sequence: self.version.sequence, is_fill: true, range, data: None };
+        ranges.iter().cloned().map(create_extent).chain(self.get_extent())
+    }
+
     pub fn get_extent(&self) -> Option<Extent<D>> {
         let range = self.mutation.get_effect()?.get_range();
         let is_fill = matches!(self.mutation, Mutation::Fill { .. });

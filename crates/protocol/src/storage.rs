@@ -13,7 +13,7 @@ use crate::archive::{
     AccessTier, ArchiveError, ChunkRun, ListChunks, ListCopies, MapCopy, ProbeReplacementTier, ProbeTier,
     ReadCopy, UploadChunk, UploadOutcome,
 };
-use crate::backing::{Backing, FillObject, FillStatus, MapReplica};
+use crate::backing::{Backing, FillObject, FillStatus, MapBacking, MapReplica};
 use crate::backup::{AccessBackups, BackupId, FindNewestBackup};
 use crate::coding::ReferenceSlice;
 use crate::coding::{
@@ -81,6 +81,7 @@ define_requests! {
         LocateFragments => Vec<Option<u64>>,
         ProbeReplacementTier => (),
         ListReplicaSlices => SharedSlicePage,
+        MapBacking => Option<u64>,
     }
 }
 

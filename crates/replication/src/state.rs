@@ -161,7 +161,7 @@ impl<D: Data + Clone> ReplicaState<D> {
                 first = Sequence(1);
             }
             self.committed.apply_entry(&entry);
-            entry.get_extent().into_iter().for_each(&mut *store_extent);
+            entry.list_extents().for_each(&mut *store_extent);
         }
         self.covered.insert_range(first..self.committed.sequence.get_next());
     }

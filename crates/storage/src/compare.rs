@@ -83,7 +83,7 @@ fn compare_chunks(responses: [&FetchResponse; 2], range: Range<u64>, comparison:
         let [first_content, second_content] = [first, second].map(|extent| select_content(extent, &piece));
         let length = first_content.as_ref().or(second_content.as_ref()).map_or(0, Data::get_length);
         let [first_version, second_version] =
-            [first, second].map(|extent| extent.map(|extent| (!extent.is_fill, extent.sequence)));
+            [first, second].map(|extent| extent.map(Extent::get_precedence));
         let older = responses[usize::from(first_version > second_version)];
         // A catch-up covers a version without its bytes if a later one has overwritten them at the source. That
         // later one can still be in this replica's tail.

@@ -120,7 +120,7 @@ impl Driver {
         now - self.last_use >= idle_timeout
             && self.replica.can_unload()
             && self.subscriptions.list_unexpired(now).is_empty()
-            && self.backing.as_ref().is_none_or(|backing| Arc::strong_count(backing) == 1)
+            && !self.needs_backing()
             && self.catch_up.as_ref().is_none_or(|progress| progress.can_discard(now))
     }
 

@@ -8,7 +8,7 @@ use stripefs_engine::Store;
 use stripefs_flow::{Credit, CreditPool, Flow, PoolUsage};
 use stripefs_layout::{ClusterVersion, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
 use stripefs_protocol::archive::UploadChunk;
-use stripefs_protocol::backing::{FillObject, MapReplica};
+use stripefs_protocol::backing::{FillObject, MapBacking, MapReplica};
 use stripefs_protocol::coding::{Content, FreeFragments, LocateFragments, SyncShard};
 use stripefs_protocol::history::Entry;
 use stripefs_protocol::inventory::FileLabel;
@@ -458,6 +458,11 @@ impl Service for StorageServer {
             StorageRequest::FillObject(call) => {
                 self.spawn_call::<FillObject, _>(call.primary.target, responder, |target| {
                     run_fill(target, call)
+                });
+            }
+            StorageRequest::MapBacking(call) => {
+                self.spawn_call::<MapBacking, _>(call.primary.target, responder, |target| {
+                    crate::backing::map_backing(target, call)
                 });
             }
             StorageRequest::MapReplica(call) => {

@@ -13,7 +13,7 @@ use crate::command::file::allocate_components;
 use crate::error::check_condition;
 use crate::record::freed::{FreedObject, record_freed_object};
 use crate::record::tables::RUNNING_MIGRATIONS;
-use crate::record::{FileUpdate, Freeze, MigrationIntent, MigrationKind, RunningMigration};
+use crate::record::{FileUpdate, Freeze, MigrationIntent, MigrationKind, RunningMigration, SealState};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BackingChange {
@@ -32,6 +32,8 @@ pub enum BackingChange {
     /// Nothing is backed by these frozen objects, and no session has a mutation in flight to them. Each has
     /// its record, unless it is lost.
     FreeObjects(Vec<(ObjectId, Option<FreedObject>)>),
+    /// Every object of the layout has an extent for all of its data in the backing.
+    FinishMap,
 }
 
 pub fn apply_change(
@@ -58,6 +60,16 @@ pub fn apply_change(
             update.record.backing = None;
             // A sealed file is sealed again, with the bytes that its own objects store.
             update.record.start_barrier(None, false);
+            Ok(())
+        }
+        BackingChange::FinishMap => {
+            let record = &mut update.record;
+            let fill = record.get_fill().ok_or_else(|| UpdateError::from_conflict("no fill is running"))?;
+            // Otherwise the seal, and the layouts of clients, have an estimate.
+            if record.seal_state != SealState::Sealed || fill.swap_generation != Some(record.generation) {
+                record.start_barrier(None, false);
+            }
+            record.backing.iter_mut().for_each(|backing| backing.stored_bytes = 0);
             Ok(())
         }
         BackingChange::FreeFrozenObjects => {

@@ -22,7 +22,7 @@ pub struct BackingRecord {
     pub source: SourceRecord,
     /// The file's size at the swap, lowered by each truncate.
     pub length: u64,
-    /// The data in the source, which the file reports until its objects store more.
+    /// The data in the source, until the objects count it themselves. It is zero from then on.
     pub stored_bytes: u64,
     /// The fill. Its `swap_generation` made the objects backed. It is not the file's `migration`, so a drain
     /// moves replicas meanwhile.
@@ -59,6 +59,15 @@ impl FileRecord {
         self.get_fill().is_some() || self.get_freeze_generation().is_some()
     }
 
+    /// Returns the data that the objects hold after the fill, as far as the record knows.
+    pub fn estimate_fill_bytes(&self) -> u64 {
+        match self.get_backed_bytes() {
+            0 => self.backing.as_ref().map_or(0, |backing| self.stored_bytes.min(backing.length)),
+            backed_bytes => backed_bytes,
+        }
+    }
+
+    /// Returns the data in the backing that the objects do not count yet.
     pub fn get_backed_bytes(&self) -> u64 {
         self.backing.as_ref().map_or(0, |backing| backing.stored_bytes.min(backing.length))
     }

@@ -236,7 +236,7 @@ impl Reconciler {
             let request = SlotRequest {
                 targets: record.list_current_objects().map(|object| object.get_primary().target).collect(),
                 priority,
-                small_size: Some(record.get_backed_bytes()).filter(|&size| size <= SMALL_RESTORE_BYTES),
+                small_size: Some(record.estimate_fill_bytes()).filter(|&size| size <= SMALL_RESTORE_BYTES),
             };
             admission.request_slots(step, request, None, Event::RestoreSlots);
         }

@@ -173,7 +173,9 @@ impl Reconciler {
                     let primary = object.get_primary();
                     state.is_primary_complete = status.complete_replicas.contains(&primary.id)
                         || (object.is_activated && primary.is_complete);
-                    if state.is_primary_complete {
+                    if state.is_primary_complete && !status.attributes.backed_range.is_empty() {
+                        tracker.fill.counts.request_measurement();
+                    } else if state.is_primary_complete {
                         self.space.sizes.record_measurement(
                             object.id,
                             status.stored_bytes,

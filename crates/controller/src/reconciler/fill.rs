@@ -18,10 +18,11 @@ use stripefs_protocol::metadata::{Erasures, WaitReason};
 use stripefs_protocol::storage::{CopyPriority, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
+use super::fill_counts::CountState;
 use super::{Backoff, CallResult, Event, ObjectTracker, Reconciler, Step};
 
 /// Progress is reported, and limits apply, at this interval.
-const CALL_DURATION: Duration = Duration::from_millis(500);
+pub(super) const CALL_DURATION: Duration = Duration::from_millis(500);
 const MAX_DELAY_AFTER_CONFIGURE: Duration = Duration::from_millis(100);
 /// After its calls have failed for this long, the fill stops waiting for usable shards. That outlasts
 /// a writer's avoidance of a target that has failed.
@@ -33,6 +34,7 @@ const MAX_RECORDED_ENTRY_COUNT: usize = 16_384;
 #[derive(Default)]
 pub struct FillState {
     is_in_flight: bool,
+    pub counts: CountState,
     backoff: Backoff,
     /// An object is backed at most once, so it stays finished within an epoch.
     status: FillStatus,
@@ -49,7 +51,7 @@ pub struct FillState {
 }
 
 impl FillState {
-    /// A primary that is unloaded forgets its backing, so a call must soon follow the `Configure` that sent it.
+    /// The last call may have failed for lack of the backing, which a `Configure` describes.
     pub fn record_configuration(&mut self, now: BootTime) {
         self.backoff.next_attempt = self.backoff.next_attempt.min(now + MAX_DELAY_AFTER_CONFIGURE);
     }
@@ -57,6 +59,7 @@ impl FillState {
     /// The new history may be from a disk that has lost its last fills.
     pub fn start_epoch(&mut self) {
         self.status.is_finished = false;
+        self.counts.restart_map();
     }
 
     pub fn forget_failures(&mut self) {
@@ -116,7 +119,7 @@ fn list_unavailable_sources(step: &Step) -> Vec<(TargetId, bool)> {
 }
 
 impl Reconciler {
-    fn list_unfilled_objects<'a>(&self, record: &'a FileRecord) -> Vec<&'a ObjectRecord> {
+    pub(super) fn list_unfilled_objects<'a>(&self, record: &'a FileRecord) -> Vec<&'a ObjectRecord> {
         let is_filled =
             |id: ObjectId| self.objects.get(&id).is_some_and(|tracker| tracker.fill.status.is_finished);
         record.list_current_objects().filter(|object| !is_filled(object.id)).collect()
@@ -154,6 +157,8 @@ impl Reconciler {
         let are_frozen_objects_read = record.get_fill().is_some() && record.get_backing_copy().is_none();
         if record.get_fill().is_some() && self.list_unfilled_objects(record).is_empty() {
             step.changes.push(FileChange::Backing(BackingChange::FinishFill));
+        } else if self.can_finish_map(step) {
+            step.changes.push(FileChange::Backing(BackingChange::FinishMap));
         } else if let Some(generation) = record.get_freeze_generation().filter(|_| !are_frozen_objects_read) {
             // Once freed, the objects could no longer be made to refuse older generations.
             if step.has_frozen_lock || record.confirmed_generation < generation {
@@ -211,7 +216,7 @@ impl Reconciler {
         let trackers = record.list_current_objects().filter_map(|object| self.objects.get(&object.id));
         let (filled_bytes, total_bytes) = (
             trackers.map(|tracker| tracker.fill.status.stored_bytes).sum::<u64>(),
-            record.get_backed_bytes(),
+            record.estimate_fill_bytes(),
         );
         self.mailbox.fill_progress.lock().record_bytes(step.now, filled_bytes.min(total_bytes), total_bytes);
         let unavailable_sources = list_unavailable_sources(step);
@@ -226,7 +231,11 @@ impl Reconciler {
                 step.is_due(step.now + TICK_INTERVAL);
             }
         }
-        if self.progress.committed_generation < generation || self.find_fill_pause(step).is_some() {
+        if self.progress.committed_generation < generation {
+            return;
+        }
+        self.start_count_calls(step, generation);
+        if self.find_fill_pause(step).is_some() {
             return;
         }
         let objects = self.list_unfilled_objects(record);

@@ -190,7 +190,7 @@ impl Reconciler {
 
     /// Seals the file again once its primaries can count its data, and returns whether it does.
     pub(super) fn plan_recount(&mut self, step: &mut Step) -> bool {
-        let (record, cluster) = (step.record, step.cluster);
+        let record = step.record;
         // The end of a fill seals the file again too.
         if record.seal_state != SealState::Sealed
             || record.stored_bytes < record.size
@@ -206,13 +206,7 @@ impl Reconciler {
         if !self.generation.needs_recount || record.objects.is_empty() {
             return false;
         }
-        // Readers wait for a seal.
-        let can_commit = |object: &ObjectRecord| {
-            object.is_activated
-                && !object.write_set.is_read_only()
-                && object.list_members().all(|member| cluster.is_available(member.target))
-        };
-        let can_seal = record.objects.iter().all(can_commit);
+        let can_seal = can_commit_generation(step);
         if can_seal {
             self.generation.recounted_generation = Some(record.generation);
             step.changes.push(FileChange::BeginSeal);
@@ -281,6 +275,15 @@ impl Reconciler {
             step.changes.push(FileChange::BeginSeal);
         }
     }
+}
+
+/// Readers wait for a new generation until every object has committed it.
+pub(super) fn can_commit_generation(step: &Step) -> bool {
+    step.record.objects.iter().all(|object| {
+        object.is_activated
+            && !object.write_set.is_read_only()
+            && object.list_members().all(|member| step.cluster.is_available(member.target))
+    })
 }
 
 fn record_pool_shortage(step: &Step) {

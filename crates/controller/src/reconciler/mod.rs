@@ -13,6 +13,7 @@ mod damage;
 mod domain_shortage;
 mod failure_reports;
 mod fill;
+mod fill_counts;
 mod generation;
 mod health;
 mod hot_file;
@@ -79,6 +80,7 @@ enum Event {
     Sync { shard: ShardId, sync: shard_sync::SyncId, result: CallResult<SyncStatus> },
     Job(MigrationId, Result<Result<(), String>, Aborted>),
     Fill { object: ObjectId, epoch: Epoch, result: CallResult<FillStatus> },
+    FillCount { object: ObjectId, epoch: Epoch, result: fill_counts::CountResult },
 }
 
 /// Spaces out the attempts of something that fails.
@@ -410,6 +412,11 @@ impl Reconciler {
             Event::Fill { object, epoch, result } => {
                 if let Some(object) = record.find_object(object) {
                     self.handle_fill_result(object, epoch, result, now);
+                }
+            }
+            Event::FillCount { object, epoch, result } => {
+                if let Some(object) = record.find_object(object) {
+                    self.handle_count_result(object, epoch, result, now);
                 }
             }
             Event::Sync { shard, sync, result } => {

@@ -302,7 +302,7 @@ impl Store for DiskStore {
         })
     }
 
-    fn map_range(
+    fn list_runs(
         &self,
         replica: ReplicaId,
         range: Range<u64>,

@@ -20,7 +20,8 @@ impl From<&Attributes> for FileTotals {
 }
 
 /// Returns a file's data. Its objects hold `stored_bytes`, of which `written_bytes` lie past the end of a backing with
-/// `backed_bytes`. Other writes count as overwrites until the fill ends, also if they are in holes.
+/// `backed_bytes`. Other writes count as overwrites. Once the objects count the backing's data themselves, `backed_bytes` is
+/// zero and the result is exact.
 pub fn estimate_stored_bytes(stored_bytes: u64, written_bytes: u64, backed_bytes: u64, size: u64) -> u64 {
     // A copy that imports extents before it knows the backing's end counts them as written, and never subtracts them.
     let written_bytes = written_bytes.min(stored_bytes);

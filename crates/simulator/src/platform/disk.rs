@@ -166,13 +166,13 @@ impl Store for Disk {
         self.store.read_extents(replica, versions, range, max_bytes)
     }
 
-    fn map_range(
+    fn list_runs(
         &self,
         replica: ReplicaId,
         range: Range<u64>,
         limit: usize,
     ) -> Result<(Vec<MappedRange>, u64), StoreError> {
-        self.store.map_range(replica, range, limit)
+        self.store.list_runs(replica, range, limit)
     }
 
     fn get_shard_info(&self, replica: ReplicaId) -> Result<ShardInfo, StoreError> {

@@ -14,7 +14,7 @@ use stripefs_protocol::history::{Data, Mutation};
 use stripefs_protocol::storage::{MapResponse, StorageError};
 
 use super::chunks::Chunk;
-use super::{BackedObject, FetchWindow, access_backing, read_replica};
+use super::{BackedObject, FetchWindow, access_backing, get_backed_info};
 use crate::target::Target;
 
 /// Half of a replica's tail, which leaves the other half to clients.
@@ -43,20 +43,16 @@ pub(super) struct FillCursor {
 
 pub(crate) async fn run_fill(target: Arc<Target>, call: FillObject) -> Result<FillStatus, StorageError> {
     let replica = call.primary.replica;
-    let get_info = || read_replica(&target, move |store| store.get_replica_info(replica));
+    let get_info = || get_backed_info(&target, replica, call.generation);
     let mut info = get_info().await?;
-    // An empty `backed_range` would otherwise mean that the fill has not begun.
-    if info.attributes.generation < call.generation {
-        return Err(StorageError::NotReady);
-    }
-    if !info.attributes.backed_range.is_empty() {
+    if !info.attributes.backed_range.is_empty() && !call.duration.is_zero() {
         let range = info.attributes.backed_range;
         access_backing(&target, replica, |object| object.continue_fill(&call, range)).await?;
         info = get_info().await?;
     }
     Ok(FillStatus {
         is_finished: info.attributes.backed_range.is_empty(),
-        stored_bytes: info.owned_bytes,
+        stored_bytes: info.get_filled_bytes(),
         coded_bytes: info.coded_bytes,
     })
 }

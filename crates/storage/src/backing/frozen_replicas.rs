@@ -201,7 +201,7 @@ impl FrozenReplicas<'_> {
 
 /// Returns the data before `end` of the extent with the highest precedence at each offset.
 fn select_visible_data(mut extents: Vec<Extent>, end: u64) -> Vec<(u64, Content)> {
-    extents.sort_by_key(|extent| (extent.is_fill, Reverse(extent.sequence)));
+    extents.sort_by_key(|extent| Reverse(extent.get_precedence()));
     // Disjoint, by their end offsets.
     let mut visible = BTreeMap::<u64, (u64, Option<Content>)>::new();
     for Extent { range, data, .. } in extents {

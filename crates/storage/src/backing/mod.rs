@@ -1,6 +1,6 @@
 //! Serves and fills backed objects. `docs/internals/protocol.md` describes them.
 //!
-//! Everything here runs on the primary, and is lost when it is unloaded. The object's history records
+//! Everything here runs on the primary, which stays loaded until it is filled. The object's history records
 //! which bytes are still in the backing.
 
 mod archived;
@@ -12,6 +12,7 @@ mod frozen;
 mod frozen_replicas;
 mod read;
 mod source;
+mod unfilled;
 mod window;
 
 use std::ops::Range;
@@ -22,11 +23,12 @@ pub(crate) use fill::run_fill;
 pub(crate) use frozen::serve_replica_map;
 use parking_lot::Mutex;
 pub(crate) use read::{FetchedData, complete_map, read_unfilled};
-use stripefs_engine::{Store, StoreError};
-use stripefs_layout::{ObjectId, ReplicaId, Stripe, intersect_ranges};
+use stripefs_engine::{ReplicaInfo, Store, StoreError};
+use stripefs_layout::{Generation, ObjectId, ReplicaId, Stripe, intersect_ranges};
 use stripefs_protocol::backing::{Backing, BackingSource};
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::storage::{Configure, MapResponse, StorageError};
+pub(crate) use unfilled::map_backing;
 pub(crate) use window::FetchWindow;
 
 use self::coded::ShardRoutes;
@@ -66,6 +68,14 @@ pub(crate) struct BackedObject {
 }
 
 impl Driver {
+    /// Only the leader can describe a backing again, and reads must not depend on it. A restart needs it anyway.
+    pub fn needs_backing(&self) -> bool {
+        let backed_range = &self.replica.get_state().committed.attributes.backed_range;
+        self.backing
+            .as_ref()
+            .is_some_and(|backing| Arc::strong_count(backing) > 1 || !backed_range.is_empty())
+    }
+
     /// Takes over the backing of a `Configure` call. The replicas of a source can move between two calls.
     pub fn update_backing(&mut self, target: &Arc<Target>, configure: &mut Configure) {
         let Some(Backing { stripe, source }) = configure.backing.take().map(|backing| *backing) else {
@@ -163,6 +173,16 @@ impl BackedObject {
 fn list_overlaps(ranges: &[Range<u64>], range: Range<u64>) -> impl Iterator<Item = Range<u64>> + '_ {
     let later = &ranges[ranges.partition_point(|other| other.end <= range.start)..];
     later.iter().map(move |other| intersect_ranges(other, &range)).take_while(|part| !part.is_empty())
+}
+
+/// Fails before `generation`, in which the object becomes backed, because `backed_range` is empty until then too.
+async fn get_backed_info(
+    target: &Target,
+    replica: ReplicaId,
+    generation: Generation,
+) -> Result<ReplicaInfo, StorageError> {
+    let info = read_replica(target, move |store| store.get_replica_info(replica)).await?;
+    if info.attributes.generation < generation { Err(StorageError::NotReady) } else { Ok(info) }
 }
 
 async fn read_replica<T: Send + 'static>(

@@ -67,7 +67,7 @@ impl VersionIndex {
         let (mut runs, mut offset) = (Vec::new(), 0);
         while offset < u64::MAX {
             let page;
-            (page, offset) = store.map_range(replica, offset..u64::MAX, RUNS_PER_PAGE)?;
+            (page, offset) = store.list_runs(replica, offset..u64::MAX, RUNS_PER_PAGE)?;
             runs.extend(page.into_iter().filter(|run| versions.contains(run.sequence)).map(|run| {
                 let has_bytes = !run.is_tombstone && run.reference.is_none();
                 let size = if has_bytes { run.range.end - run.range.start } else { METADATA_RUN_BYTES };

@@ -116,6 +116,12 @@ impl LogWriter {
         engine: &Engine,
         operations: Operations<BlobData>,
     ) -> io::Result<WrittenBatch> {
+        // Another server may have learned of the finalization first.
+        if !engine.superblock.get_version().is_current()
+            && operations.iter().any(|(_, operation)| operation.has_unfilled_extent())
+        {
+            engine.superblock.raise_version(&*engine.directory)?;
+        }
         let mut is_file_new = false;
         let head = match self.head.take() {
             Some(head)

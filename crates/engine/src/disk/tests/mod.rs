@@ -13,6 +13,7 @@ mod seeks;
 mod shards;
 mod simulated_disk;
 mod space;
+mod unfilled;
 mod unreadable;
 mod workload;
 

@@ -368,6 +368,59 @@ async fn writes_during_a_fill_add_to_the_unfilled_bytes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn hole_writes_punches_and_truncates_count_exactly_during_a_fill() {
+    for is_sealed in [false, true] {
+        let cluster = Cluster::start().await;
+        let (client, _) = cluster.start_client(WaitPolicy::Forever);
+        let mut file = open_striped(&client, 2).await;
+        let (id, mut content) = (file.get_id(), vec![0; 100 * UNIT as usize]);
+        let mut change_units = async |file: &File, units: std::ops::Range<u64>, seed| {
+            let range = units.start * UNIT..units.end * UNIT;
+            let part = &mut content[range.start as usize..range.end as usize];
+            if let Some(seed) = seed {
+                let data = create_data(seed, range.end - range.start);
+                part.copy_from_slice(&data);
+                file.write_at(range.start, data).await.unwrap();
+            } else {
+                part.fill(0);
+                file.punch_hole(range).await.unwrap();
+            }
+        };
+        change_units(&file, 0..40, Some(1)).await;
+        change_units(&file, 80..100, Some(2)).await;
+        let (administration, change) = (client.get_administration(), StripingChange::default());
+        let migration =
+            administration.start_conversion(id, change, Placement::default(), Some(1)).await.unwrap();
+        let count_units = async || client.stat_path(ROOT, "/file").await.unwrap().stored_bytes / UNIT;
+        // This read fills bytes before the map marks them.
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        file.read_at(20 * UNIT, 1).await.unwrap();
+        sleep_seconds(2).await;
+        for (units, seed, expected_count) in
+            [(50..52, Some(3), 62), (38..42, Some(4), 64), (10..30, None, 44), (60..85, None, 39)]
+        {
+            change_units(&file, units, seed).await;
+            if is_sealed {
+                file.close().await.unwrap();
+                sleep_seconds(30).await;
+                file = client.open_file(ROOT, id, 6).await.unwrap().into();
+            }
+            assert_eq!(count_units().await, expected_count, "is_sealed={is_sealed}");
+        }
+        file.set_size(90 * UNIT).await.unwrap();
+        assert_eq!(count_units().await, 29);
+        let report = administration
+            .call(stripefs_protocol::metadata::GetMigrations { ids: vec![migration], waits: false })
+            .await
+            .unwrap();
+        assert_eq!(report[0].phase, MigrationPhase::Filling);
+        assert!(file.read_at(0, content.len()).await.unwrap() == content[..90 * UNIT as usize]);
+        sleep_seconds(2).await;
+        assert_eq!(count_units().await, 29);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restriped_file_that_was_moved_and_punched_reports_only_its_data() {
     let cluster = Cluster::start().await;
     let (client, _) = cluster.start_client(WaitPolicy::Forever);

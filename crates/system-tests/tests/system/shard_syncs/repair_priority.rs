@@ -221,7 +221,6 @@ async fn a_move_back_to_a_lost_server_does_not_hold_up_a_repack() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the read waits")]
 async fn a_file_with_a_paused_fill_is_readable_without_a_leader() {
     let setup = Setup::start(7).await;
     let file = setup.seal_file(setup.create_file([]).await).await;
