@@ -39,7 +39,7 @@ wait for unknown servers, and 250 MB of memory. At that rate 100 million files t
   restore is repeated with it.
 - A release leaves no label, so a file without replicas counts as released to its newest copy. With two lost failure domains that is reported as `outdated`.
 - The sweep of an `outdated` coded file can delete fragments that only its lost, later history refers to.
-- The simulator stores labels, but runs no restore.
+- [Later](restore-decisions.md), one table replaced the rules for each file, and the simulator ran restores.
 
 ## New addresses
 

@@ -8,4 +8,6 @@ The file is listed as damaged and gives `EIO`.
 **Cause.** The shard's bytes cover the referenced ones. An unreleased [fix](restore_reports_intact_coded_file_damaged.md) also hid
 the damage, so a group with data and under two shards now counts as damaged.
 
-**Open.** There was no time for a fix. `a_copy_replaces_a_leftover_replica_beside_a_large_shard` is expected to fail.
+**Fix.** The restore [looks up each reference](../restore-decisions.md) in the shards' indexes, and a current copy replaces objects that lack a codeword.
+
+**Test.** `a_copy_replaces_a_leftover_replica_beside_a_large_shard`, which was expected to fail until then.

@@ -12,5 +12,5 @@
 
 **Cost.** With `--lost-tier`, files that were deleted after the backup are listed as `damaged` too.
 
-**Not fixed.** A file that had no objects at the backup, and was then written and released, is not listed (`lost_tier_keeps_unwritten_file`).
-Nothing that survives distinguishes it from a file that was never written, so the restore would have to move all of those to `/lost+found`.
+**Second fix.** A file that had no objects at the backup, and was then written and released, was not listed. Nothing that survives distinguishes it from a
+file that was never written, so all of those are now `damaged` too. The same test has such a file.

@@ -11,4 +11,6 @@
 **Test.** `a_repeated_restore_keeps_a_truncate_back_to_the_size_of_the_copy`.
 The test failed with its fix disabled.
 
-**Cost.** An extension in a repaired update stays missed, as the README lists.
+**Second fix.** An extension in a repaired update stayed missed. Each change of a size raises the generation, so a label from the first generation of a branch
+has only what its restore has read, and the earlier branch's label replaces it. If both branches have changes and their sizes differ, the file is `outdated`.
+The first restore now lists the file too. The test is `a_repeated_restore_applies_a_missed_extension`, which was expected to fail until then.

@@ -10,7 +10,8 @@
 
 **Test.** `the_empty_destinations_of_lost_shards_hide_no_damage`.
 
-**Not fixed.** The totals miss a loss if garbage, or the parity of intact codewords or groups, makes up for it. An exact answer needs a lookup of
-each reference on the other servers, which was not built. `garbage_in_the_remaining_shards_hides_no_damage` is expected to fail.
-The original script passed once with the fix, and then failed three of three runs of a reviewer (a model), probably because the rebuild
+**Second fix.** The totals missed a loss if garbage, or the parity of intact codewords or groups, made up for it. The restore now
+[looks up each reference](../restore-decisions.md) instead. The tests are `garbage_in_the_remaining_shards_hides_no_damage` and the simulator's `--restore`,
+which fails without the lookup.
+The original script passed once with the first fix, and then failed three of three runs of a reviewer (a model), probably because the rebuild
 had completed the decodable codewords.

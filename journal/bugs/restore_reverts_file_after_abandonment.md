@@ -7,4 +7,6 @@ The restore exits with 3, but a released file can get its old content and not be
 
 **Cause.** `can_hide_copy` is false once a file has any copy.
 
-**Open.** There was no time for a fix. `a_copy_in_a_mirror_of_an_abandoned_tier_is_outdated` is expected to fail.
+**Fix.** A file is `outdated` if its newest copy precedes the last abandoned one, unless all of its objects are in place.
+
+**Test.** `a_copy_in_a_mirror_of_an_abandoned_tier_is_outdated`, which was expected to fail until then.

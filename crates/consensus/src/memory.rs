@@ -16,7 +16,7 @@ use stripefs_runtime::Runtime;
 use tokio::sync::oneshot;
 
 use crate::overlay::{Changes, Overlay};
-use crate::{ConsensusError, ReplicatedStore, StateMachine, StoreError, View};
+use crate::{ConsensusError, ReplicatedStore, StateMachine, StoreError, Transaction, View};
 
 /// A state in memory. A clone is a constant-time snapshot.
 #[derive(Clone, Default)]
@@ -33,6 +33,17 @@ impl MemoryView {
         let reply = overlay.apply_command(state_machine, command)?;
         self.apply_changes(overlay.into_changes());
         Ok(reply)
+    }
+
+    /// Applies the changes of `update` unless it fails.
+    pub fn update_rows<T, E>(
+        &mut self,
+        update: impl FnOnce(&mut dyn Transaction) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let mut overlay = Overlay::new(self);
+        let output = update(&mut overlay)?;
+        self.apply_changes(overlay.into_changes());
+        Ok(output)
     }
 
     pub(crate) fn apply_changes(&mut self, changes: Changes) {

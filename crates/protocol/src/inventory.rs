@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -9,10 +10,11 @@ use stripefs_layout::{
     Epoch, FileId, Generation, ObjectId, ReplicaId, Sequence, ServerId, ShardId, TargetId, Timestamp,
 };
 
-use crate::VersionSet;
 use crate::archive::TierIdentity;
 use crate::backup::BackupId;
+use crate::coding::FragmentKey;
 use crate::history::CommittedPrefix;
+use crate::{VersionSet, compute_checksum};
 
 /// A file's owner and layout, which each replica of its objects stores. The default is the absence of one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,14 +60,12 @@ pub struct ObjectInventory {
 pub enum InventoryContent {
     Object(Box<ObjectInventory>),
     Shard(ShardId),
-    /// An object whose references hold at least this many bytes.
-    CodedObject(Box<ObjectInventory>, u64),
 }
 
 impl InventoryContent {
     pub fn get_object(&self) -> Option<&ObjectInventory> {
         match self {
-            Self::Object(inventory) | Self::CodedObject(inventory, _) => Some(inventory),
+            Self::Object(inventory) => Some(inventory),
             Self::Shard(_) => None,
         }
     }
@@ -77,6 +77,57 @@ pub struct InventoryEntry {
     pub replica: ReplicaId,
     pub stored_bytes: u64,
     pub content: InventoryContent,
+}
+
+/// Identifies one fragment on one shard, in a fifth of the size of its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FragmentDigest([u8; 8]);
+
+impl FragmentDigest {
+    /// Codeword IDs are random, so only the other fields need mixing.
+    pub fn new(shard: ShardId, key: FragmentKey) -> Self {
+        let fields = [shard.0, key.stamp.0, key.index.into()].map(u64::to_le_bytes);
+        let codeword = u128::from_le_bytes(key.codeword.0);
+        let checksum = u64::from(compute_checksum(fields.as_flattened()));
+        Self(((codeword >> 64) as u64 ^ codeword as u64 ^ checksum).to_le_bytes())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExtentVersion {
+    pub range: Range<u64>,
+    /// Zero for a fill, which every write replaces.
+    pub sequence: Sequence,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CodedExtent {
+    pub version: ExtentVersion,
+    pub data_count: u8,
+    pub fragments: Vec<FragmentDigest>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum IndexContent {
+    /// What a shard has.
+    Fragments(Vec<FragmentDigest>),
+    /// Of an object's index and tail.
+    References(Vec<CodedExtent>),
+    /// The extents that can replace a listed reference: those of the tail, those below a fill in the tail, and all of a
+    /// replica that lacks earlier versions.
+    Overwrites(Vec<ExtentVersion>),
+}
+
+/// A part of one replica's index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IndexPage {
+    pub file: FileId,
+    /// The object in the keys of these fragments. Overwrites have the highest ID.
+    pub owner: ObjectId,
+    pub replica: ReplicaId,
+    /// Unique within the replica, and the same in a repeated listing.
+    pub number: u64,
+    pub content: IndexContent,
 }
 
 /// A server's answer to [`crate::metadata::Suspension::Restoring`]. It has not registered, so its disks do not change.
@@ -95,6 +146,8 @@ pub enum InventoryPart {
     Failure { disk: u128, error: String },
     /// Follows the last disk. `hints` are in the order of the disks in `JoinCluster`.
     End { hints: Vec<RestoreHints>, settings: LearnedSettings },
+    /// An inventory starts with an empty one, so that a server and a restore notice if the other has an earlier release.
+    Indexes(Vec<IndexPage>),
 }
 
 /// What a server has recorded beside its configuration.

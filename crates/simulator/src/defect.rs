@@ -31,6 +31,10 @@ pub enum Defect {
     SkipChangeLog,
     /// No client closes a session, which also releases the retained files of an expired one.
     SkipSessionClose,
+    /// A restore of the metadata takes the tier for empty.
+    SkipTierListing,
+    /// A restore of the metadata gets no references and no fragments.
+    SkipIndexListing,
     #[value(skip)]
     Coding(CodingDefect),
 }

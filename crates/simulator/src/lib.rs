@@ -13,6 +13,7 @@
 //! | `space` | Disks that fill up |
 //! | `upgrade` | The finalization of an upgrade |
 //! | `scenario` | The phases of a run |
+//! | `restore` | The phases and the model of a run that restores the metadata |
 //! | `history`, `checks` | What clients saw, and whether it is allowed |
 
 mod administration;
@@ -28,6 +29,7 @@ mod old_state;
 mod overload;
 mod platform;
 mod report;
+mod restore;
 mod scenario;
 mod space;
 mod upgrade;
@@ -60,6 +62,8 @@ pub struct Options {
     pub fills_cluster: bool,
     /// Saturates the links, and makes one server at a time slow or dead.
     pub is_overloaded: bool,
+    /// Loses and restores the metadata, instead of the usual rounds.
+    pub restores_metadata: bool,
 }
 
 /// Runs one seed on the current thread.
@@ -74,7 +78,9 @@ fn run_seed_until_cancelled(seed: u64, options: Options, is_cancelled: &AtomicBo
     let _subscriber =
         options.prints_trace.then(|| tracing::subscriber::set_default(create_trace_subscriber(&executor)));
     let result = catch_unwind(AssertUnwindSafe(|| {
-        scenario::start_scenario(&executor, &recorder, options);
+        let start_scenario =
+            if options.restores_metadata { restore::start_scenario } else { scenario::start_scenario };
+        start_scenario(&executor, &recorder, options);
         executor
             .run_until(|| recorder.is_finished() || is_cancelled.load(Ordering::Relaxed))
             .map_err(|reason| Violation::NoProgress(reason.into()))

@@ -39,6 +39,9 @@ struct Arguments {
     /// Saturates the links, and makes one server at a time slow or dead
     #[arg(long, conflicts_with = "fault")]
     overload: bool,
+    /// Loses the metadata, restores backups, and compares every file with a model
+    #[arg(long, conflicts_with_all = ["fault", "fill", "overload"])]
+    restore: bool,
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
@@ -58,6 +61,7 @@ fn main() -> ExitCode {
         fault: arguments.fault,
         fills_cluster: arguments.fill,
         is_overloaded: arguments.overload,
+        restores_metadata: arguments.restore,
     };
     let (start, seed_count) = (Instant::now(), seeds.end - seeds.start);
     let (mut failure_count, mut simulated_time, mut slowest_call) =

@@ -42,6 +42,8 @@ pub enum Violation {
     FullAfterDeletion(String),
     #[error("a clone has replaced the running server {0}")]
     CloneAdmitted(String),
+    #[error("a restore of the metadata is wrong: {0}")]
+    WrongRestore(String),
     #[error("unexpected error: {0}")]
     UnexpectedError(String),
     #[error("a single fault stalled a call for over 5 s: {0}")]

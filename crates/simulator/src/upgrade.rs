@@ -15,7 +15,7 @@ const RELEASED_SCHEMAS: [&str; 2] =
     [include_str!("../../metadata/state.v4.schema"), include_str!("../../controller-state/state.v4.schema")];
 
 /// A replica of the previous release writes no other table, so its state would differ.
-fn check_tables(view: &dyn View) -> Result<(), Violation> {
+pub(crate) fn check_tables(view: &dyn View) -> Result<(), Violation> {
     let is_released = |tag| RELEASED_SCHEMAS.iter().any(|schema| schema.contains(&format!("\ntable {tag} ")));
     let has_rows = |tag: u8| view.scan_range(&[tag]..&[tag + 1], 1).is_ok_and(|rows| !rows.is_empty());
     match (0..u8::MAX).find(|&tag| has_rows(tag) && !is_released(tag)) {

@@ -61,6 +61,33 @@ fn search_for_defect(defect: Defect, options: Options, is_expected: fn(&Violatio
     assert!(is_found, "no seed found {defect:?}");
 }
 
+#[test]
+fn every_restore_of_the_metadata_matches_the_model() {
+    let (mut failures, mut event_kinds) = (Vec::new(), BTreeSet::new());
+    run_seeds(0..60, Options { restores_metadata: true, ..Options::default() }, |report| {
+        failures.extend(report.result.err().map(|violation| format!("seed {}: {violation}", report.seed)));
+        event_kinds.extend(report.counters.into_keys());
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for kind in [
+        "restored version 4",
+        "restored: Some(Unchanged)",
+        "restored: Some(Rebuilt)",
+        "restored beside a loss: Some(Damaged)",
+    ] {
+        assert!(event_kinds.contains(kind), "no seed had the event {kind:?}");
+    }
+}
+
+#[test]
+fn a_restore_that_skips_the_tier_or_the_indexes_reports_a_file_wrongly() {
+    for defect in [Defect::SkipTierListing, Defect::SkipIndexListing] {
+        let options = Options { restores_metadata: true, ..Options::default() };
+        search_for_defect(defect, options, |violation| matches!(violation, Violation::WrongRestore(_)));
+    }
+}
+
 fn is_wrong_answer(violation: &Violation) -> bool {
     matches!(violation, Violation::NotLinearizable(_) | Violation::WrongSize(_))
 }

@@ -1,10 +1,13 @@
 //! Stores each file's label with its replicas, and tells a restore of the metadata what the targets hold.
 
+mod indexes;
+
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use stripefs_engine::{Change, Store, StoreError};
-use stripefs_layout::Sequence;
+use stripefs_layout::{ReplicaId, Sequence};
 use stripefs_protocol::Frame;
 use stripefs_protocol::history::Mutation;
 use stripefs_protocol::inventory::{
@@ -18,6 +21,7 @@ use stripefs_protocol::storage::StoredReplica;
 use stripefs_rpc::{CallError, MetadataClient};
 use stripefs_runtime::Runtime;
 
+use self::indexes::{IndexReader, read_index_pages};
 use crate::driver::Driver;
 
 /// Keeps a page below the size limit of a request, even with the labels of the widest files.
@@ -70,9 +74,13 @@ impl Driver {
     }
 }
 
-fn describe_replica(store: &dyn Store, stored: StoredReplica) -> Result<InventoryEntry, StoreError> {
+/// Also returns the reader of the replica's index, unless it has no coded data.
+fn describe_replica(
+    store: &dyn Store,
+    stored: StoredReplica,
+) -> Result<(InventoryEntry, Option<IndexReader>), StoreError> {
     let StoredReplica { replica, identity, stored_bytes } = stored;
-    let content = match store.get_shard_info(replica) {
+    let (content, reader) = match store.get_shard_info(replica) {
         Err(StoreError::MissingReplica(_)) => {
             let state = store.load_replica(replica)?;
             let (mut attributes, mut covered) = (state.committed.attributes.clone(), state.covered.clone());
@@ -81,12 +89,7 @@ fn describe_replica(store: &dyn Store, stored: StoredReplica) -> Result<Inventor
             let members =
                 state.write_set.iter().map(|member| (member.location.replica, member.location.target));
             let info = store.get_replica_info(replica)?;
-            // The tail, and the versions that the replica lacks, may have replaced references and freed their fragments.
-            let effects =
-                state.tail.iter().filter_map(|entry| Some(entry.mutation.get_effect()?.get_range()));
-            let coded_bytes = effects.fold(info.coded_bytes, |bytes, range| {
-                bytes.saturating_sub(range.end.saturating_sub(range.start))
-            });
+            let reader = IndexReader::for_object(store, &stored, &info, &state)?;
             let inventory = Box::new(ObjectInventory {
                 object: identity.object,
                 label: info.file_label,
@@ -102,15 +105,42 @@ fn describe_replica(store: &dyn Store, stored: StoredReplica) -> Result<Inventor
                 modification_time: attributes.modification_time,
                 needs_backing: !attributes.backed_range.is_empty(),
             });
-            if coded_bytes > 0 && inventory.is_complete {
-                InventoryContent::CodedObject(inventory, coded_bytes)
-            } else {
-                InventoryContent::Object(inventory)
-            }
+            (InventoryContent::Object(inventory), reader)
         }
-        result => InventoryContent::Shard(result?.identity.shard),
+        result => {
+            let shard = result?.identity.shard;
+            (InventoryContent::Shard(shard), Some(IndexReader::for_shard(&stored, shard)))
+        }
     };
-    Ok(InventoryEntry { file: identity.file, replica, stored_bytes, content })
+    Ok((InventoryEntry { file: identity.file, replica, stored_bytes, content }, reader))
+}
+
+/// Lists one disk in parts.
+struct DiskListing {
+    store: Arc<dyn Store>,
+    last_replica: Option<ReplicaId>,
+    /// Of the replicas that were listed.
+    index_readers: VecDeque<IndexReader>,
+}
+
+impl DiskListing {
+    /// Returns `None` at the end of the disk.
+    fn read_next_part(&mut self) -> Result<Option<InventoryPart>, StoreError> {
+        let store = &*self.store;
+        if !self.index_readers.is_empty() {
+            return Ok(Some(InventoryPart::Indexes(read_index_pages(store, &mut self.index_readers)?)));
+        }
+        let mut entries = Vec::new();
+        for stored in store.list_replicas(self.last_replica, ENTRIES_PER_PAGE)? {
+            let (entry, reader) = describe_replica(store, stored)?;
+            self.last_replica = Some(entry.replica);
+            self.index_readers.extend(reader);
+            entries.push(entry);
+        }
+        let disk = store.get_identity().disk;
+        Ok((!entries.is_empty())
+            .then(|| InventoryPart::Replicas { disk, entries: Frame::encode(&entries).header }))
+    }
 }
 
 pub(crate) async fn send_inventory(
@@ -122,25 +152,29 @@ pub(crate) async fn send_inventory(
 ) -> Result<(), CallError<MetadataError>> {
     tracing::info!("the metadata is being restored; listing all replicas");
     let send_part = |part| metadata.call(ReportInventory { incarnation, part }, None);
+    send_part(InventoryPart::Indexes(Vec::new())).await.inspect_err(|error| {
+        if matches!(error, CallError::Service(MetadataError::InvalidRequest(_))) {
+            tracing::error!(
+                "`metadata restore` has an earlier release than this server; run it with this release"
+            );
+        }
+    })?;
     for store in stores {
-        let (disk, mut after) = (store.get_identity().disk, None);
+        let disk = store.get_identity().disk;
+        let mut listing =
+            DiskListing { store: store.clone(), last_replica: None, index_readers: VecDeque::new() };
         loop {
-            let store = store.clone();
-            let read_page = move || -> Result<Vec<_>, StoreError> {
-                let replicas = store.list_replicas(after, ENTRIES_PER_PAGE)?;
-                replicas.into_iter().map(|stored| describe_replica(&*store, stored)).collect()
-            };
-            let entries = match runtime.run_blocking(read_page).await {
-                Ok(entries) => entries,
+            let result;
+            (result, listing) = runtime.run_blocking(move || (listing.read_next_part(), listing)).await;
+            match result {
+                Ok(Some(part)) => send_part(part).await?,
+                Ok(None) => break,
                 Err(error) => {
                     tracing::error!(disk = format!("{disk:032x}"), %error, "cannot list the replicas of a disk");
                     send_part(InventoryPart::Failure { disk, error: error.to_string() }).await?;
                     break;
                 }
-            };
-            let Some(last) = entries.last() else { break };
-            after = Some(last.replica);
-            send_part(InventoryPart::Replicas { disk, entries: Frame::encode(&entries).header }).await?;
+            }
         }
     }
     let hints = stores.iter().map(|store| store.get_label().restore_hints).collect();

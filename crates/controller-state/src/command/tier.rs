@@ -1,7 +1,7 @@
 //! Configures the archive tier, orders the backups, and queues copies for deletion.
 
 use serde::{Deserialize, Serialize};
-use stripefs_consensus::Transaction;
+use stripefs_consensus::{StoreError, Transaction};
 use stripefs_layout::ArchiveCopyId;
 use stripefs_protocol::backup::BackupId;
 
@@ -10,7 +10,8 @@ use crate::error::check_condition;
 use crate::record::FileUpdate;
 use crate::record::archive::{ArchiveCounters, TierRecord};
 use crate::record::tables::{
-    ABANDONED_COPIES, ARCHIVE_COPIES, FILES, LAST_BACKUP, LAST_RETAINED_COPY, RETIRED_COPIES, TIER,
+    ABANDONED_COPIES, ARCHIVE_COPIES, FILES, HAS_ABANDONED_TIER, LAST_BACKUP, LAST_RETAINED_COPY,
+    RETIRED_COPIES, TIER,
 };
 
 const INVALIDATION_BATCH_SIZE: usize = 256;
@@ -31,8 +32,16 @@ pub fn set_tier(transaction: &mut dyn Transaction, command: SetTier) -> Result<(
     Ok(())
 }
 
+pub fn record_abandonment(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
+    if crate::get_cluster_version(transaction)?.is_current() {
+        HAS_ABANDONED_TIER.put_row(transaction, &(), &());
+    }
+    Ok(())
+}
+
 pub fn abandon_copies(transaction: &mut dyn Transaction, command: SetTier) -> Result<(), UpdateError> {
     set_tier(transaction, command)?;
+    record_abandonment(transaction)?;
     let last_copy = ArchiveCounters::load(transaction)?.last_copy;
     ABANDONED_COPIES.put_row(transaction, &(), &(ArchiveCopyId::default(), last_copy));
     invalidate_abandoned_copies(transaction)

@@ -93,6 +93,8 @@ pub const RESTORE_BOUNDS: Table<(), (Epoch, TargetId)> = Table::new(210);
 pub const LAST_BACKUP: Table<(), stripefs_protocol::backup::BackupId> = Table::new(211);
 /// The copies after the first ID, up to the second, were abandoned with their tier and may still be clean.
 pub const ABANDONED_COPIES: Table<(), (ArchiveCopyId, ArchiveCopyId)> = Table::new(212);
+/// Has its row once a location of the tier was abandoned, so that a later location may be that one.
+pub const HAS_ABANDONED_TIER: Table<(), ()> = Table::new(221);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {

@@ -3,19 +3,16 @@
 use std::cmp::Ordering;
 
 use stripefs_layout::Timestamp;
-use stripefs_protocol::archive::CopyLabel;
 
+use super::decision::CopyState;
 use super::{FileEvidence, FoundCopy};
 use crate::record::archive::StoredCopy;
 use crate::record::{BackingRecord, FileRecord, SourceRecord};
 
 pub(super) struct NewestCopy<'a> {
-    found: &'a FoundCopy,
+    pub found: &'a FoundCopy,
     /// Dirty if the record does not know it, because nothing proves that its upload succeeded.
     pub stored: StoredCopy,
-    /// Of the copy's content against the record's. `None` for a manifest of format version 1 that the record does
-    /// not know: it is newer, unless a write aborted its upload at the last moment.
-    pub order: Option<Ordering>,
 }
 
 impl<'a> NewestCopy<'a> {
@@ -27,22 +24,26 @@ impl<'a> NewestCopy<'a> {
                 known.or(found.manifest.as_ref().map(|&(copy, _)| StoredCopy { copy, is_dirty: true }))?,
             ))
         })?;
+        Some(Self { found, stored })
+    }
+
+    /// `modification_time` is that of the record's content.
+    pub fn assess_state(&self, record: &FileRecord, modification_time: Timestamp) -> CopyState {
+        let id = self.found.id;
         let last_known = record.archive.stored.map(|stored| stored.copy.id).max(record.get_backing_copy());
-        let order = match found.get_generation().map(|generation| generation.cmp(&record.generation)) {
-            Some(Ordering::Greater) => Some(Ordering::Greater),
-            _ if !stored.is_dirty => Some(Ordering::Equal),
-            _ if Some(found.id) <= last_known => Some(Ordering::Less),
-            order => order,
-        };
-        Some(Self { found, stored, order })
-    }
-
-    pub fn get_label(&self) -> Option<&'a CopyLabel> {
-        self.found.label.as_ref()
-    }
-
-    pub fn get_modification_time(&self) -> Option<Timestamp> {
-        self.found.manifest.as_ref().map(|(_, description)| description.modification_time)
+        let archived_time =
+            self.found.manifest.as_ref().map(|(_, description)| description.modification_time);
+        match self.found.get_generation().map(|generation| generation.cmp(&record.generation)) {
+            Some(Ordering::Greater) => CopyState::Newer,
+            _ if record.is_released() && record.get_backing_copy() == Some(id) => CopyState::Backing,
+            _ if !self.stored.is_dirty => CopyState::Same,
+            _ if Some(id) <= last_known => CopyState::Older,
+            Some(Ordering::Less) => CopyState::Older,
+            Some(Ordering::Equal) => CopyState::Same,
+            // Times order nothing, but the same one to the nanosecond identifies the version that was archived.
+            None if archived_time == Some(modification_time) => CopyState::Same,
+            None => CopyState::Unordered,
+        }
     }
 
     /// Makes `record`, which has no objects, that of a file that was released to this copy.

@@ -1,10 +1,12 @@
 //! What the targets and the tier hold of one file, and the IDs that they have seen.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, decode_value};
 use stripefs_layout::{ArchiveCopyId, Epoch, FileId, Generation, ObjectId, ReplicaId, TargetId};
 use stripefs_protocol::archive::{ArchiveCopy, CopyLabel, FileDescription};
-use stripefs_protocol::inventory::{InventoryContent, InventoryEntry, ObjectInventory};
+use stripefs_protocol::inventory::{ExtentVersion, InventoryEntry, ObjectInventory};
 
 use super::MIN_SKIPPED_ID_COUNT;
 use crate::record::archive::ArchiveCounters;
@@ -40,6 +42,10 @@ pub struct FileEvidence {
     pub replicas: Vec<(TargetId, InventoryEntry)>,
     /// In ascending order of the ID.
     pub copies: Vec<FoundCopy>,
+    /// The extents whose codeword has too few fragments on the shards in `replicas`.
+    pub undecodable_extents: BTreeMap<ReplicaId, Vec<ExtentVersion>>,
+    /// What may have replaced those. Another replica may have committed it, and freed the codeword.
+    pub overwrites: BTreeMap<ReplicaId, Vec<ExtentVersion>>,
 }
 
 impl FileEvidence {
@@ -51,13 +57,8 @@ impl FileEvidence {
             .filter_map(|(target, entry)| Some((entry.replica, *target, entry.content.get_object()?)))
     }
 
-    pub(super) fn find_content(&self, replica: ReplicaId) -> Option<&InventoryContent> {
-        let index = self.replicas.binary_search_by_key(&replica, |(_, entry)| entry.replica).ok()?;
-        Some(&self.replicas[index].1.content)
-    }
-
-    pub(super) fn has_replica(&self, replica: ReplicaId) -> bool {
-        self.find_content(replica).is_some()
+    pub fn has_replica(&self, replica: ReplicaId) -> bool {
+        self.replicas.binary_search_by_key(&replica, |(_, entry)| entry.replica).is_ok()
     }
 
     pub(super) fn has_copy(&self, id: ArchiveCopyId) -> bool {

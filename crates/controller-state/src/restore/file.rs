@@ -1,40 +1,20 @@
-//! Decides what has become of one file since the backup, and rebuilds its record.
-
-use std::cmp::Ordering;
+//! Rebuilds the record of one file.
 
 use stripefs_consensus::{StoreError, Transaction};
 use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE, Timestamp};
 
-use super::branches::{find_missed_truncate, select_branch};
-use super::copies::NewestCopy;
-use super::loss::DiskLoss;
-use super::objects::{FoundObject, add_objects, add_shards, find_objects, lacks_fragments};
-use super::{FileEvidence, RestoredDisks};
+use super::assessment::Assessment;
+use super::branches::{Branch, SKIPPED_GENERATION_COUNT, find_earlier_label, select_branch};
+use super::decision::{CopyState, Source};
+use super::objects::{FoundObject, add_objects, add_shards};
+use super::{FileEvidence, FileOutcome, RestoredDisks};
 use crate::UpdateError;
 use crate::command::retirement::forget_replicas;
 use crate::migration::abort::abort_all_migrations;
 use crate::migration::backing::register_fill;
 use crate::migration::queue::enqueue_migration;
 use crate::record::tables::{MANIFEST_CHANGE_COUNT, PENDING_MANIFESTS, PROVEN_SIZES};
-use crate::record::{
-    ComponentObjects, FileOwner, FileRecord, FileUpdate, LayoutSummary, ObjectRecord, SealState,
-};
-
-/// Exceeds the generations that shards and clients may have seen beyond that of the newest label.
-const SKIPPED_GENERATION_COUNT: u64 = 1 << 20;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FileOutcome {
-    Unchanged,
-    /// It has changed or moved since the backup.
-    Rebuilt,
-    /// Neither a target nor the tier has its data, and no disk is missing that could.
-    Deleted,
-    /// It is readable, but there may have been later writes.
-    Outdated,
-    /// Some of its data is gone.
-    Damaged,
-}
+use crate::record::{FileOwner, FileRecord, FileUpdate, LayoutSummary, ObjectRecord, SealState};
 
 fn matches_targets(record: &FileRecord, evidence: &FileEvidence) -> bool {
     let replicas = record.objects.iter().flat_map(|object| &object.replicas).map(|replica| replica.id);
@@ -42,42 +22,6 @@ fn matches_targets(record: &FileRecord, evidence: &FileEvidence) -> bool {
     !record.has_outstanding_work()
         && replicas.clone().count() == evidence.replicas.len()
         && replicas.all(|replica| evidence.has_replica(replica))
-}
-
-/// Drops the frozen objects that nothing reads. A source is freed before the labels show the end of its fill, so
-/// this ends a fill that is finished and whose source is partly gone.
-fn drop_unused_source(
-    record: &mut FileRecord,
-    objects: &mut Vec<FoundObject>,
-    evidence: &FileEvidence,
-    loss: &DiskLoss,
-) {
-    let swap_generation = record.get_fill().and_then(|fill| fill.swap_generation);
-    let is_filled = objects.iter().filter(|object| !object.is_frozen()).all(|object| {
-        object
-            .get_newest_history()
-            .is_some_and(|newest| Some(newest.generation) >= swap_generation && !newest.needs_backing)
-    });
-    let is_freed = |object: &FoundObject| object.is_missing(loss) || object.may_be_outdated(evidence, loss);
-    let is_source_gone = objects.iter().any(|object| object.is_frozen() && is_freed(object))
-        || record.get_backing_copy().is_some_and(|copy| !evidence.has_copy(copy));
-    if swap_generation.is_some() && is_filled && is_source_gone {
-        record.backing = None;
-    }
-    objects.retain(|object| !object.is_frozen() || record.are_frozen_objects_read());
-}
-
-/// Returns whether a target has an object that was allocated after one of `components`, but is not among them.
-/// The label is then that of an earlier restore, which lacked that target.
-fn has_later_object(components: &[ComponentObjects], evidence: &FileEvidence) -> bool {
-    let current = components.iter().filter(|component| component.freeze_generation.is_none());
-    let ranges = current.map(ComponentObjects::get_ids);
-    evidence.list_object_replicas().filter(|(_, _, found)| !found.label.content.is_empty()).any(
-        |(_, _, found)| {
-            ranges.clone().any(|ids| ids.start < found.object)
-                && !ranges.clone().any(|ids| ids.contains(&found.object))
-        },
-    )
 }
 
 /// Takes the place of a seal, if the file lacks an object. That object may have extended the file, so the size includes
@@ -120,82 +64,37 @@ fn resume_fill(update: &mut FileUpdate) -> Result<(), UpdateError> {
     register_fill(update, id, fill.swap_generation.unwrap_or_default())
 }
 
-/// Replaces the record of `update` by that of `summary`, with the replicas and copies in `evidence`.
+/// Replaces the record of `update` by the assessed one, with its content from `source`.
 fn rebuild_record(
     update: &mut FileUpdate,
-    summary: LayoutSummary,
+    assessment: Assessment,
+    source: Source,
     evidence: &FileEvidence,
     disks: &RestoredDisks,
-) -> Result<FileOutcome, StoreError> {
-    let backup = std::mem::replace(&mut update.record, summary.record);
-    let record = &mut update.record;
-    let mut loss = disks.assess_loss(record, &backup);
-    let mut objects = find_objects(&summary.components, evidence);
-    drop_unused_source(record, &mut objects, evidence, &loss);
-    let has_replicas = objects.iter().any(|object| !object.replicas.is_empty());
-    // Without the tier, nothing distinguishes a release from a deletion.
-    let can_hide_copy = disks.can_hide_copy(record, evidence);
-    loss.can_hide_objects |= can_hide_copy && !has_replicas;
-    let loss = &loss;
-    let lacks_objects = objects.iter().any(|object| object.is_missing(loss) || object.lacks_versions());
-    let lacks_member = |object: &&FoundObject| object.list_absent_members(evidence).next().is_some();
-    // A lost disk explains an absent member, but so does a release while the found member's server was down.
-    let is_behind =
-        |generation| objects.iter().filter(lacks_member).any(|object| object.is_older_than(generation));
-    let is_unconfirmed = |object: &FoundObject| {
-        object.is_older_than(record.confirmed_generation) && !object.is_omitted_by_branch(record)
-    };
-    let may_be_outdated = has_later_object(&summary.components, evidence)
-        || objects.iter().filter(lacks_member).any(is_unconfirmed)
-        || objects.iter().any(|object| object.may_be_outdated(evidence, loss));
-    let are_objects_freed = !has_replicas || (!loss.can_hide_objects && (lacks_objects || may_be_outdated));
-    let are_all_objects_gone = !has_replicas && !objects.is_empty();
-    let lacks_fragments = lacks_fragments(&objects, evidence);
-    let copy = NewestCopy::find_copy(record, evidence);
-    if let Some(copy) = &copy {
-        let is_backing = record.is_released() && record.get_backing_copy() == Some(copy.stored.copy.id);
-        // Times order nothing, but the same one to the nanosecond identifies the version that was archived.
-        let write_times = objects.iter().filter_map(|object| object.get_newest_history()?.modification_time);
-        let modification_time = write_times.max().or(Some(record.modification_time));
-        let (replaces_record, is_current) = match copy.order {
-            Some(Ordering::Greater) => (true, true),
-            _ if is_backing => (false, true),
-            Some(Ordering::Equal) => {
-                (are_objects_freed || lacks_fragments || is_behind(record.generation), true)
-            }
-            None if copy.get_modification_time() == modification_time => {
-                (are_objects_freed || lacks_fragments, true)
-            }
-            Some(Ordering::Less) => (are_all_objects_gone, false),
-            None => {
-                (are_objects_freed || objects.iter().any(|object| lacks_member(&object)), are_objects_freed)
-            }
-        };
-        if replaces_record {
-            copy.release_record(record);
-            let is_proven = is_current && (is_backing || !loss.can_hide_objects);
-            return Ok(if is_proven { FileOutcome::Rebuilt } else { FileOutcome::Outdated });
-        }
+) -> Result<(), StoreError> {
+    let stored_copy = assessment.select_stored_copy();
+    let Assessment { summary, objects, copy, loss, .. } = assessment;
+    update.record = summary.record;
+    if let Some(copy) = copy.as_ref().filter(|_| source == Source::Copy) {
+        copy.release_record(&mut update.record);
+        return Ok(());
     }
-    if !can_hide_copy || record.get_backing_copy().is_none() {
-        record.archive.stored = copy.map(|copy| copy.stored);
-    }
-    let lacks_backing = record.get_backing_copy().is_some_and(|copy| !evidence.has_copy(copy));
-    let is_copy_deleted = record.is_released() && lacks_backing && !can_hide_copy;
-    if (are_all_objects_gone && !loss.can_hide_objects) || is_copy_deleted {
-        (record.backing, record.striping.groups) = (None, Vec::new());
-        return Ok(FileOutcome::Deleted);
-    }
-    add_objects(update, &objects, loss)?;
-    if update.record.seal_state != SealState::Sealed || !has_replicas {
+    update.record.archive.stored = stored_copy;
+    add_objects(update, &objects, &loss)?;
+    if update.record.seal_state != SealState::Sealed
+        || objects.iter().all(|object| object.replicas.is_empty())
+    {
         estimate_totals(update, &objects, disks);
     }
-    let lacks_shards = add_shards(update, &summary.groups, &backup, evidence, loss) || lacks_fragments;
-    Ok(match (lacks_objects || lacks_shards || lacks_backing, may_be_outdated) {
-        (true, _) => FileOutcome::Damaged,
-        (false, true) => FileOutcome::Outdated,
-        (false, false) => FileOutcome::Rebuilt,
-    })
+    add_shards(update, &summary.groups, evidence, &loss);
+    Ok(())
+}
+
+/// Leaves the record of `update` without data.
+fn clear_record(update: &mut FileUpdate, summary: LayoutSummary) {
+    update.record = summary.record;
+    (update.record.backing, update.record.archive.stored) = (None, None);
+    update.record.striping.groups.clear();
 }
 
 /// Returns a generation above `last_found`, and above those of earlier restores whose labels are unreadable.
@@ -227,11 +126,10 @@ fn restart_record(record: &mut FileRecord, generation: Generation, disks: &Resto
     record.set_striping(striping);
 }
 
-fn matches_tier(record: &FileRecord, copy: Option<&NewestCopy>, evidence: &FileEvidence) -> bool {
-    let has_same_copy = copy.map(|copy| copy.stored) == record.archive.stored
-        && record.get_backing_copy().is_none_or(|copy| evidence.has_copy(copy));
-    copy.is_none_or(|copy| copy.order != Some(Ordering::Greater))
-        && (has_same_copy || !record.objects.is_empty())
+fn matches_tier(record: &FileRecord, assessment: &Assessment) -> bool {
+    let stored = assessment.copy.as_ref().map(|copy| copy.stored);
+    assessment.findings.copy != CopyState::Newer
+        && (stored == record.archive.stored || !record.objects.is_empty())
 }
 
 /// Retires no replica in `evidence`. The caller deletes a file whose outcome is [`FileOutcome::Deleted`].
@@ -244,26 +142,44 @@ pub fn restore_file(
 ) -> Result<FileOutcome, UpdateError> {
     let mut update = FileUpdate::load(transaction, file)?;
     let backup = update.record.clone();
-    let (evidence, has_diverged) = &select_branch(&backup, all_evidence, disks)?;
-    let (label, copy) = (evidence.find_later_label(&backup)?, NewestCopy::find_copy(&backup, evidence));
-    abort_all_migrations(&mut update, "the metadata was restored from a backup", now)?;
-    let is_unchanged = label.is_none()
-        && !has_diverged
-        && matches_tier(&backup, copy.as_ref(), evidence)
-        && matches_targets(&backup, evidence);
-    let copy_label = copy.as_ref().and_then(NewestCopy::get_label);
-    let mut outcome = if is_unchanged {
-        update.record.archive.stored = copy.map(|copy| copy.stored);
-        FileOutcome::Unchanged
-    } else {
-        let summary = match label {
-            Some(label) => label,
-            None => LayoutSummary::new(&backup, FileOwner::default(), 0)
-                .remove_size_estimate(update.transaction, file)?,
-        };
-        update.delete_proven_size()?;
-        rebuild_record(&mut update, summary, evidence, disks)?
+    let branch @ Branch { evidence, has_diverged, .. } = &select_branch(&backup, all_evidence, disks)?;
+    let label = evidence.find_later_label(&backup)?;
+    let has_later_label = label.is_some();
+    let summary = match label {
+        Some(label) => label,
+        None => LayoutSummary::new(&backup, FileOwner::default(), 0)
+            .remove_size_estimate(update.transaction, file)?,
     };
+    let assessment = Assessment::new(summary, &backup, branch, disks);
+    let copy_label = assessment.copy.as_ref().and_then(|copy| copy.found.label.as_ref());
+    let (source, mut outcome) = assessment.findings.decide_outcome();
+    tracing::debug!(%file, findings = ?assessment.findings, has_diverged, ?source, ?outcome, "assessed a file");
+    // The choice between two branches stays open while something is hidden.
+    let has_earlier_branch =
+        all_evidence.find_last_generation().get_branch() > backup.generation.get_branch();
+    let starts_branch = matches!(outcome, FileOutcome::Outdated | FileOutcome::Damaged)
+        || (has_earlier_branch
+            && (assessment.findings.can_hide_objects || assessment.findings.can_hide_copy));
+    if outcome == FileOutcome::Rebuilt && *has_diverged {
+        outcome = FileOutcome::Outdated;
+    } else if outcome == FileOutcome::Rebuilt
+        && !has_later_label
+        && (source == Source::Record || backup.objects.is_empty())
+        && matches_tier(&backup, &assessment)
+        && matches_targets(&backup, evidence)
+    {
+        outcome = FileOutcome::Unchanged;
+    }
+    abort_all_migrations(&mut update, "the metadata was restored from a backup", now)?;
+    if outcome == FileOutcome::Unchanged {
+        update.record.archive.stored = assessment.select_stored_copy();
+    } else {
+        update.delete_proven_size()?;
+        match outcome {
+            FileOutcome::Deleted => clear_record(&mut update, assessment.summary),
+            _ => rebuild_record(&mut update, assessment, source, evidence, disks)?,
+        }
+    }
     // Versions without the manifest queue wrote no labels, and changed a copy count within one generation.
     if let Some(label) = copy_label
         && [backup.generation, update.record.generation] == [label.generation; 2]
@@ -272,26 +188,19 @@ pub fn restore_file(
     {
         update.record.set_striping(label.striping.clone());
     }
-    if *has_diverged && outcome == FileOutcome::Rebuilt {
-        outcome = FileOutcome::Outdated;
-    }
-    // Without objects, nothing shows which generations the file has had, or that absent disks have no later data.
-    let has_objects = !update.record.objects.is_empty();
-    if !is_unchanged || !has_objects {
-        let may_lack_label =
-            all_evidence.copies.iter().any(|copy| copy.has_unreadable_update || copy.manifest.is_none());
-        let is_doubtful = matches!(outcome, FileOutcome::Outdated | FileOutcome::Damaged)
-            || (!has_objects && (disks.can_hide_objects() || may_lack_label));
-        if is_doubtful {
+    // Without objects, nothing shows which generations the file has had.
+    if outcome != FileOutcome::Unchanged || update.record.objects.is_empty() {
+        if starts_branch {
             // The label of this branch would hide the original history from a repeated restore.
             PENDING_MANIFESTS.delete_row(update.transaction, &file);
-        } else if all_evidence.copies.iter().any(|copy| find_missed_truncate(copy, &backup).is_some()) {
+        } else if all_evidence.copies.iter().any(|copy| find_earlier_label(copy, &backup).is_some()) {
             // `tier extract` reads only the newest label.
             let pending = PENDING_MANIFESTS.get_row(update.transaction, &file)?.unwrap_or_default();
             PENDING_MANIFESTS.put_row(update.transaction, &file, &pending);
         }
         let last = all_evidence.find_last_generation();
-        let generation = choose_generation(backup.generation, last, disks.earlier_restore_count, is_doubtful);
+        let generation =
+            choose_generation(backup.generation, last, disks.earlier_restore_count, starts_branch);
         restart_record(&mut update.record, generation, disks);
     }
     if update.record != backup {

@@ -1,4 +1,4 @@
-//! What the disks that have not reported may have held.
+//! What the disks that have not reported, and the parts of the tier that were not listed, may have held.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,16 +13,36 @@ use crate::record::{FileRecord, ServerRecord};
 /// A server's failure domain in its record, and in the newest summary on the disks.
 type FailureDomain = (String, Option<u32>);
 
+/// The copies that the listing of the tier may lack although their files exist. The default is none.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TierLoss {
+    /// The copies up to this ID are in a lost tier, or were abandoned after the backup. A mirror can have some of them.
+    pub last_hidden_copy: ArchiveCopyId,
+    /// The copies up to this ID were abandoned before the backup, which knows each file that needs one.
+    pub last_abandoned_copy: ArchiveCopyId,
+    /// A copy that is newer than the backup has no readable manifest.
+    pub has_unassigned_copy: bool,
+}
+
+impl TierLoss {
+    /// Returns whether the file may have a copy that is newer than those in `evidence`.
+    pub(super) fn can_hide_copy(&self, record: &FileRecord, evidence: &FileEvidence) -> bool {
+        let newest_copy = evidence.copies.last().map(|copy| copy.id).unwrap_or_default();
+        let is_abandoned = |copy| newest_copy < copy && copy <= self.last_abandoned_copy;
+        // The upload of a file's next copy ends with the deletion of the previous one.
+        newest_copy < self.last_hidden_copy
+            || record.get_backing_copy().is_some_and(is_abandoned)
+            || (self.has_unassigned_copy && evidence.copies.is_empty())
+    }
+}
+
 #[derive(Default)]
 pub struct RestoredDisks {
     /// By the ID of each disk that has reported.
     pub targets: BTreeMap<u128, TargetId>,
     /// The failure domains in which a disk with data was lost since the backup.
     pub lost_domain_count: usize,
-    /// The tier could not be listed, or its copies were abandoned after the backup.
-    pub is_tier_lost: bool,
-    /// The copies up to this ID may be in an earlier location of the tier.
-    pub last_abandoned_copy: Option<ArchiveCopyId>,
+    pub tier_loss: TierLoss,
     /// At least the number of earlier restores since the backup, and higher than in each of them.
     pub earlier_restore_count: u64,
     pub(super) server_count: u32,
@@ -51,13 +71,6 @@ impl RestoredDisks {
         self.lost_domain_count >= DEFAULT_COPY_COUNT.into()
     }
 
-    /// Returns whether the absence of the file's copies is no proof of its deletion.
-    pub(super) fn can_hide_copy(&self, record: &FileRecord, evidence: &FileEvidence) -> bool {
-        let is_abandoned = |copy| Some(copy) <= self.last_abandoned_copy;
-        evidence.copies.is_empty()
-            && (self.is_tier_lost || record.get_backing_copy().is_some_and(is_abandoned))
-    }
-
     /// `record` is the file's newest. A disk that was lost before the backup matters only if `backup` references it.
     pub(super) fn assess_loss(&self, record: &FileRecord, backup: &FileRecord) -> DiskLoss<'_> {
         let copy_count = if record.are_frozen_objects_read() {
@@ -80,7 +93,11 @@ impl RestoredDisks {
 impl DiskLoss<'_> {
     /// `target` is an ID of the earlier cluster.
     pub fn may_be_lost(&self, target: TargetId) -> bool {
-        self.has_lost_domain && !self.disks.present_targets.contains(&target)
+        self.has_lost_domain && !self.has_reported(target)
+    }
+
+    pub fn has_reported(&self, target: TargetId) -> bool {
+        self.disks.present_targets.contains(&target)
     }
 
     pub fn use_placeholder_target(&self, transaction: &mut dyn Transaction) -> TargetId {

@@ -1,8 +1,10 @@
 //! Brings the records of a backup up to date with what the targets and the tier hold. It runs before the state is
 //! replicated, so no log has its changes.
 
+mod assessment;
 mod branches;
 mod copies;
+mod decision;
 mod evidence;
 mod file;
 mod loss;
@@ -11,9 +13,10 @@ mod objects;
 #[cfg(test)]
 mod tests;
 
+pub use decision::FileOutcome;
 pub use evidence::{FileEvidence, FoundCopy, HighestIds};
-pub use file::{FileOutcome, restore_file};
-pub use loss::RestoredDisks;
+pub use file::restore_file;
+pub use loss::{RestoredDisks, TierLoss};
 pub use membership::{AbsentServers, ServerReport, find_newest_membership, restore_membership};
 
 /// A month of 25,000 allocations a second. A restore skips up to twice as many IDs, so that two restores differ.

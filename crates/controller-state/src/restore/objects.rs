@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 use stripefs_consensus::StoreError;
 use stripefs_layout::{Generation, Layout, ObjectId, ReplicaId, ShardId, Stripe, TargetId};
 use stripefs_protocol::VersionSet;
-use stripefs_protocol::inventory::{InventoryContent, ObjectInventory};
+use stripefs_protocol::inventory::{ExtentVersion, InventoryContent, ObjectInventory};
 
 use super::FileEvidence;
+use super::decision::ObjectState;
 use super::loss::DiskLoss;
 use crate::record::{
     AccessMode, BackingRecord, ComponentObjects, FileRecord, FileUpdate, Freeze, ObjectRecord, Replica, Role,
@@ -30,6 +31,33 @@ fn includes_commits(history: &ObjectInventory, other: &ObjectInventory) -> bool 
         [history, other].map(|found| found.committed.epoch_starts.get_epoch(other.committed.last));
     other.committed.last <= history.last_sequence
         && epoch.zip(other_epoch).is_none_or(|(epoch, other)| epoch == other)
+}
+
+/// Sorted by their starts. Each has the highest end up to it.
+struct Overwrites<'a>(Vec<(&'a ExtentVersion, u64)>);
+
+impl<'a> Overwrites<'a> {
+    fn new(mut extents: Vec<&'a ExtentVersion>) -> Self {
+        extents.sort_by_key(|extent| extent.range.start);
+        let add_max_end = |max_end: &mut u64, extent: &'a ExtentVersion| {
+            *max_end = extent.range.end.max(*max_end);
+            Some((extent, *max_end))
+        };
+        Self(extents.into_iter().scan(0, add_max_end).collect())
+    }
+
+    /// Returns whether later versions have all bytes of `extent`.
+    fn has_replaced(&self, ExtentVersion { range, sequence }: &ExtentVersion) -> bool {
+        let mut offset = range.start;
+        for (other, _) in &self.0[self.0.partition_point(|(_, max_end)| *max_end <= range.start)..] {
+            if other.range.start > offset || offset >= range.end {
+                break;
+            } else if other.sequence > *sequence {
+                offset = offset.max(other.range.end);
+            }
+        }
+        offset >= range.end
+    }
 }
 
 /// Returns the objects of `components`, in ascending order of their IDs.
@@ -78,41 +106,84 @@ impl FoundObject<'_> {
     }
 
     /// Returns whether the object has existed, or may have, and no replica has its history.
-    pub fn is_missing(&self, loss: &DiskLoss) -> bool {
+    fn is_missing(&self, loss: &DiskLoss) -> bool {
         self.get_newest_history().is_none() && (!self.component.is_new || loss.can_hide_objects)
     }
 
     /// Returns whether the history has versions that no replica holds.
-    pub fn lacks_versions(&self) -> bool {
+    fn lacks_versions(&self) -> bool {
         let mut covered = VersionSet::default();
         self.replicas.iter().for_each(|(_, _, inventory)| covered.insert_set(&inventory.covered));
         self.get_newest_history().is_some_and(|newest| !covered.contains_prefix(newest.last_sequence))
     }
 
+    /// Returns whether the history has live bytes in an undecodable codeword.
+    fn lacks_fragments(&self, evidence: &FileEvidence) -> bool {
+        let newest_epoch = self.get_newest_history().map(|newest| newest.activated_epoch);
+        // The newest complete replica has every earlier version, so the replicas after it add nothing.
+        let complete_index = self.replicas.iter().position(|(_, _, found)| found.is_complete);
+        let replicas = &self.replicas[..complete_index.map_or(self.replicas.len(), |index| index + 1)];
+        let members = replicas.iter().filter(|(_, _, found)| Some(found.activated_epoch) == newest_epoch);
+        let overwrites = members.filter_map(|(replica, ..)| evidence.overwrites.get(replica)).flatten();
+        let overwrites = Overwrites::new(overwrites.collect());
+        let extents = replicas.iter().filter_map(|(replica, ..)| evidence.undecodable_extents.get(replica));
+        extents.flatten().any(|extent| !overwrites.has_replaced(extent))
+    }
+
+    fn is_incomplete(&self, evidence: &FileEvidence, loss: &DiskLoss) -> bool {
+        self.is_missing(loss) || self.lacks_versions() || self.lacks_fragments(evidence)
+    }
+
+    /// Returns whether the replicas have all data of the object's last write set.
+    pub fn is_intact(&self, evidence: &FileEvidence, loss: &DiskLoss) -> bool {
+        !self.is_incomplete(evidence, loss) && !self.may_be_outdated(evidence, loss)
+    }
+
+    /// `record` is the file's newest.
+    pub fn assess_state(&self, record: &FileRecord, evidence: &FileEvidence, loss: &DiskLoss) -> ObjectState {
+        if self.is_incomplete(evidence, loss) {
+            ObjectState::Incomplete
+        } else if self.may_be_outdated(evidence, loss) {
+            ObjectState::Superseded
+        } else if self.list_absent_members(evidence).next().is_none() {
+            ObjectState::Current
+        } else if self.is_older_than(record.confirmed_generation) && !self.is_omitted_by_branch(record) {
+            ObjectState::Superseded
+        } else if self.is_older_than(record.generation) {
+            ObjectState::Lagging
+        } else {
+            ObjectState::Degraded
+        }
+    }
+
     /// Returns whether a later write set may have existed. It would have fenced a member of the newest one that was
     /// found, and a member is deleted only after it has left. One lost failure domain cannot hide a write set.
-    pub fn may_be_outdated(&self, evidence: &FileEvidence, loss: &DiskLoss) -> bool {
+    fn may_be_outdated(&self, evidence: &FileEvidence, loss: &DiskLoss) -> bool {
+        // Until an epoch has committed an entry, its activation may not have created every member.
+        let may_be_activating = self.get_newest_history().is_some_and(|newest| {
+            newest.committed.epoch_starts.get_epoch(newest.committed.last) < Some(newest.activated_epoch)
+        });
+        let is_explained =
+            |target| loss.may_be_lost(target) || (may_be_activating && loss.has_reported(target));
         self.has_forked
-            || self
-                .list_absent_members(evidence)
-                .any(|target| loss.can_hide_objects || !loss.may_be_lost(target))
+            || self.list_absent_members(evidence).any(|target| loss.can_hide_objects || !is_explained(target))
     }
 
     /// Returns the target of each member of the newest write set that was not found.
-    pub fn list_absent_members(&self, evidence: &FileEvidence) -> impl Iterator<Item = TargetId> {
+    fn list_absent_members(&self, evidence: &FileEvidence) -> impl Iterator<Item = TargetId> {
         let members = self.get_newest_history().into_iter().flat_map(|newest| &newest.write_set);
         members.filter(|(replica, _)| !evidence.has_replica(*replica)).map(|(_, target)| *target)
     }
 
     /// Returns whether the history ends in an earlier generation. That of a new object has none yet.
-    pub fn is_older_than(&self, generation: Generation) -> bool {
+    fn is_older_than(&self, generation: Generation) -> bool {
         self.get_newest_history()
             .is_some_and(|newest| (Generation(1)..generation).contains(&newest.generation))
     }
 
     /// Returns whether an earlier restore has lacked the object, so that its cluster confirmed generations without it.
     /// Had it continued the object, then one lost failure domain could not hide that write set.
-    pub fn is_omitted_by_branch(&self, record: &FileRecord) -> bool {
+    fn is_omitted_by_branch(&self, record: &FileRecord) -> bool {
         let branch = record.confirmed_generation.get_branch();
         record.can_omit_lost_objects()
             && self.get_newest_history().is_some_and(|newest| newest.generation.get_branch() < branch)
@@ -150,7 +221,7 @@ pub(super) fn add_objects(
         let (replicas, members) = newest.map(|newest| object.build_replicas(newest)).unwrap_or_else(|| {
             let target = present_target.filter(|_| !object.is_missing(loss));
             // A new replica may be created empty, also by a later restore, so a lost object must not have one.
-            let is_new = !object.is_missing(loss);
+            let is_new = target.is_some();
             let target = target.unwrap_or_else(|| loss.use_placeholder_target(update.transaction));
             let replica = update.counters.allocate_replica();
             (vec![Replica { is_new, is_complete: true, ..Replica::new(replica, target) }], vec![replica])
@@ -186,27 +257,13 @@ pub(super) fn add_objects(
     Ok(())
 }
 
-/// Returns whether all shards together are smaller than the data that `objects` reference, which no code can decode.
-pub(super) fn lacks_fragments(objects: &[FoundObject], evidence: &FileEvidence) -> bool {
-    let coded_bytes =
-        objects.iter().filter_map(|object| match evidence.find_content(object.replicas.first()?.0)? {
-            InventoryContent::CodedObject(_, coded_bytes) => Some(*coded_bytes),
-            _ => None,
-        });
-    let shards = evidence.replicas.iter().filter(|(_, entry)| entry.content.get_object().is_none());
-    shards.map(|(_, entry)| entry.stored_bytes).fold(0, u64::saturating_add)
-        < coded_bytes.fold(0, u64::saturating_add)
-}
-
-/// Gives the groups of `update` the shards in `groups`. Returns whether a group that may have data has lost more of them
-/// than it has parities.
+/// Gives the groups of `update` the shards in `groups`.
 pub(super) fn add_shards(
     update: &mut FileUpdate,
     groups: &[(ShardId, u8)],
-    backup: &FileRecord,
     evidence: &FileEvidence,
     loss: &DiskLoss,
-) -> bool {
+) {
     let mut found = BTreeMap::<_, (Vec<_>, u64)>::new();
     for (target, entry) in &evidence.replicas {
         if let InventoryContent::Shard(shard) = entry.content {
@@ -215,22 +272,17 @@ pub(super) fn add_shards(
             *stored_bytes = entry.stored_bytes.max(*stored_bytes);
         }
     }
-    let (fence, epoch, mut lacks_shards) = (update.record.generation, update.counters.last_epoch, false);
+    let (fence, epoch) = (update.record.generation, update.counters.last_epoch);
     let has_frozen_objects = update.record.get_freeze_generation().is_some();
     for (group, &(first_shard, shard_count)) in update.record.striping.groups.iter_mut().zip(groups) {
         // The store of the record drops such a group.
         if group.is_frozen && !has_frozen_objects {
             continue;
         }
-        let (mut missing_count, mut found_count) = (0, 0);
         for id in (first_shard.0..=u64::MAX).take(shard_count.into()).map(ShardId) {
             // Any location will do, because a sync copies what it lacks from the sources.
             let (mut sources, stored_bytes) = found.remove(&id).unwrap_or_default();
-            found_count += u8::from(!sources.is_empty());
             let location = sources.pop().unwrap_or_else(|| {
-                // A shard is never created while its server is down, and its fragments then go to the spare.
-                let had_data = backup.find_shard(id).is_some_and(|(_, shard)| shard.stored_bytes > 0);
-                missing_count += u8::from(had_data || loss.can_hide_objects);
                 let target = loss.use_placeholder_target(update.transaction);
                 ShardLocation { replica: update.counters.allocate_replica(), target }
             });
@@ -246,10 +298,5 @@ pub(super) fn add_shards(
                 stored_bytes,
             });
         }
-        // Otherwise the absent shards are those that have not been created yet.
-        let may_have_data = loss.can_hide_objects || group.shards.iter().any(|shard| shard.stored_bytes > 0);
-        // Each codeword has at least two data fragments.
-        lacks_shards |= may_have_data && (missing_count > group.geometry.parity_count || found_count < 2);
     }
-    lacks_shards
 }

@@ -8,7 +8,8 @@ use stripefs_protocol::VersionSet;
 use stripefs_protocol::archive::{ArchiveCopy, CopyLabel, FileDescription};
 use stripefs_protocol::history::CommittedPrefix;
 use stripefs_protocol::inventory::{
-    InventoryContent, InventoryEntry, MembershipSummary, ObjectInventory, RestoreHints, ServerContent,
+    ExtentVersion, InventoryContent, InventoryEntry, MembershipSummary, ObjectInventory, RestoreHints,
+    ServerContent,
 };
 use stripefs_protocol::metadata::{JoinCluster, RegisterServer};
 
@@ -85,6 +86,7 @@ fn create_evidence(
     FileEvidence {
         replicas: replicas.iter().map(create_entry).collect(),
         copies: Vec::from_iter(has_copy.then_some(copy)),
+        ..FileEvidence::default()
     }
 }
 
@@ -120,7 +122,7 @@ fn a_released_file_with_an_unreadable_update_continues_in_a_new_branch() {
             has_unreadable_update,
             manifest,
         };
-        let evidence = FileEvidence { replicas: Vec::new(), copies: vec![copy] };
+        let evidence = FileEvidence { copies: vec![copy], ..FileEvidence::default() };
         let mut view = MemoryView::default();
         view.apply_command(&Restorer(evidence, RestoredDisks::default(), OnceLock::new()), &[]).unwrap();
         let record = FILES.get_row(&view, &FILE).unwrap().unwrap();
@@ -233,7 +235,7 @@ fn a_label_of_the_same_generation_is_newer_than_a_backup_without_the_manifest_qu
             has_unreadable_update: false,
             manifest: Some((COPY, FileDescription::default())),
         };
-        let mut evidence = FileEvidence { replicas: Vec::new(), copies: vec![copy] };
+        let mut evidence = FileEvidence { copies: vec![copy], ..FileEvidence::default() };
         crate::create_file(transaction, FILE, &Striping::default(), now).unwrap();
         let mut update = crate::record::FileUpdate::load(transaction, FILE).unwrap();
         copies::NewestCopy::find_copy(&update.record, &evidence).unwrap().release_record(&mut update.record);
@@ -297,22 +299,22 @@ fn a_returned_object_is_no_other_history_if_it_was_replaced_before_the_earlier_r
     for (successor, has_diverged) in [(2, false), (2 + MIN_SKIPPED_ID_COUNT, true)] {
         let replicas =
             vec![create_entry(1, generation), create_entry(successor, generation.get_next_branch_start())];
-        let evidence = FileEvidence { replicas, copies: Vec::new() };
+        let evidence = FileEvidence { replicas, ..FileEvidence::default() };
         assert_eq!(
-            branches::select_branch(&backup, &evidence, &RestoredDisks::default()).unwrap().1,
+            branches::select_branch(&backup, &evidence, &RestoredDisks::default()).unwrap().has_diverged,
             has_diverged
         );
     }
 }
 
 /// `earlier` and `newest` are each a size and a valid length, and `truncate_count` is that of the newest branch.
-/// Returns those that a repeated restore uses.
+/// Returns those that a repeated restore uses, and whether it lists the file.
 fn merge_branch_labels(
     backup_size: u64,
     earlier: (u64, u64),
     newest: (u64, u64),
     truncate_count: u64,
-) -> (u64, u64) {
+) -> ((u64, u64), bool) {
     let backup =
         FileRecord { size: backup_size, ..FileRecord::new(&Striping::default(), Timestamp::default()) };
     let create_label = |generation, (size, valid_length)| CopyLabel {
@@ -329,25 +331,25 @@ fn merge_branch_labels(
         has_unreadable_update: false,
         manifest: Some((COPY, FileDescription::default())),
     };
-    let evidence = FileEvidence { replicas: Vec::new(), copies: vec![copy] };
-    let (evidence, _) = branches::select_branch(&backup, &evidence, &RestoredDisks::default()).unwrap();
-    evidence.copies[0].label.as_ref().map(|label| (label.size, label.valid_length)).unwrap()
+    let evidence = FileEvidence { copies: vec![copy], ..FileEvidence::default() };
+    let branches::Branch { evidence, has_diverged, .. } =
+        branches::select_branch(&backup, &evidence, &RestoredDisks::default()).unwrap();
+    (evidence.copies[0].label.as_ref().map(|label| (label.size, label.valid_length)).unwrap(), has_diverged)
 }
 
 #[test]
 fn a_repeated_restore_keeps_a_truncate_back_to_the_size_of_the_copy() {
-    assert_eq!(merge_branch_labels(100, (200, 100), (100, 100), 1), (100, 100));
+    assert_eq!(merge_branch_labels(100, (200, 100), (100, 100), 1), ((100, 100), true));
 }
 
 #[test]
 fn a_repeated_restore_applies_a_missed_truncate_to_the_size_of_the_backup() {
-    assert_eq!(merge_branch_labels(60, (30, 30), (60, 60), 0), (30, 30));
+    assert_eq!(merge_branch_labels(60, (30, 30), (60, 60), 0), ((30, 30), false));
 }
 
 #[test]
-#[should_panic(expected = "left: (100, 100)")]
 fn a_repeated_restore_applies_a_missed_extension() {
-    assert_eq!(merge_branch_labels(100, (200, 100), (100, 100), 0), (200, 100));
+    assert_eq!(merge_branch_labels(100, (200, 100), (100, 100), 0), ((200, 100), false));
 }
 
 #[test]
@@ -384,12 +386,12 @@ fn repeated_restores_are_counted_and_exhaust_no_counter() {
 
 #[test]
 fn a_missed_truncate_keeps_a_later_extension_to_the_size_of_the_copy() {
-    assert_eq!(merge_branch_labels(100, (30, 30), (100, 60), 2), (100, 30));
+    assert_eq!(merge_branch_labels(100, (30, 30), (100, 60), 2), ((100, 30), true));
 }
 
 /// The file has 100 bytes in four shards of a 2+1 code, and one of its two replicas is on a lost disk.
-/// `shard_sizes` are those of the shards that were found.
-fn restore_coded_file(shard_sizes: &[u64], has_copy: bool) -> (FileOutcome, FileRecord) {
+/// `shard_sizes` are those of the shards that were found, and `is_decodable` is the result of the check of their indexes.
+fn restore_coded_file(shard_sizes: &[u64], is_decodable: bool, has_copy: bool) -> (FileOutcome, FileRecord) {
     let (mut summary, geometry) = (create_summary(1, false), Geometry { data_count: 2, parity_count: 1 });
     let group =
         GroupRecord { geometry, shards: Vec::new(), is_frozen: false, last_write_generation: Generation(5) };
@@ -403,8 +405,8 @@ fn restore_coded_file(shard_sizes: &[u64], has_copy: bool) -> (FileOutcome, File
             ..summary.record.build_copy_label(false)
         })
     });
-    let content = &mut evidence.replicas[0].1.content;
-    *content = InventoryContent::CodedObject(Box::new(content.get_object().unwrap().clone()), COPY.size);
+    let extent = ExtentVersion { range: 90..100, sequence: Sequence(1) };
+    evidence.undecodable_extents.extend((!is_decodable).then_some((ReplicaId(1), vec![extent])));
     evidence.replicas.extend((10..).zip(shard_sizes).map(|(id, &stored_bytes)| {
         let content = InventoryContent::Shard(ShardId(id));
         (TargetId(id as u32), InventoryEntry { file: FILE, replica: ReplicaId(id), stored_bytes, content })
@@ -415,43 +417,132 @@ fn restore_coded_file(shard_sizes: &[u64], has_copy: bool) -> (FileOutcome, File
 #[test]
 fn a_copy_replaces_a_leftover_replica_whose_fragments_were_freed() {
     for (shard_sizes, is_released) in [(&[][..], true), (&[38], true), (&[38; 3], false)] {
-        let (outcome, record) = restore_coded_file(shard_sizes, true);
+        let (outcome, record) = restore_coded_file(shard_sizes, !is_released, true);
         assert_eq!((outcome, record.is_released()), (FileOutcome::Rebuilt, is_released));
     }
 }
 
 #[test]
 fn the_empty_destinations_of_lost_shards_hide_no_damage() {
-    assert_eq!(restore_coded_file(&[38, 38, 0, 0], false).0, FileOutcome::Damaged);
+    assert_eq!(restore_coded_file(&[38, 38, 0, 0], false, false).0, FileOutcome::Damaged);
 }
 
 #[test]
 fn a_shard_that_was_never_created_is_no_loss() {
-    assert_eq!(restore_coded_file(&[50, 50], false).0, FileOutcome::Rebuilt);
-    assert_eq!(restore_coded_file(&[38, 38], false).0, FileOutcome::Damaged);
+    assert_eq!(restore_coded_file(&[50, 50], true, false).0, FileOutcome::Rebuilt);
+    assert_eq!(restore_coded_file(&[38, 38], false, false).0, FileOutcome::Damaged);
 }
 
 /// Of ten codewords, nine have two fragments on the first two shards, and the last has only one.
 #[test]
-#[should_panic(expected = "left: Rebuilt")]
 fn garbage_in_the_remaining_shards_hides_no_damage() {
     const GARBAGE_BYTES: u64 = 5;
-    assert_eq!(restore_coded_file(&[50 + GARBAGE_BYTES, 45, 0, 0], false).0, FileOutcome::Damaged);
+    assert_eq!(restore_coded_file(&[50 + GARBAGE_BYTES, 45, 0, 0], false, false).0, FileOutcome::Damaged);
 }
 
 #[test]
-#[should_panic(expected = "left: (Damaged, false)")]
 fn a_copy_replaces_a_leftover_replica_beside_a_large_shard() {
-    let (outcome, record) = restore_coded_file(&[200], true);
+    let (outcome, record) = restore_coded_file(&[200], false, true);
     assert_eq!((outcome, record.is_released()), (FileOutcome::Rebuilt, true));
 }
 
 #[test]
-#[should_panic(expected = "left: Rebuilt")]
+fn an_undecodable_extent_is_no_damage_if_a_new_member_has_replaced_all_of_it() {
+    for (overwrites, expected) in [
+        (vec![(15..30, 2), (0..15, 3)], FileOutcome::Rebuilt),
+        (vec![(0..15, 3), (16..30, 2)], FileOutcome::Damaged),
+        (vec![(0..15, 3), (15..30, 1)], FileOutcome::Damaged),
+    ] {
+        let mut evidence =
+            create_evidence(&create_summary(1, false), &[(1, 1, [1, 2]), (3, 3, [2, 3])], false);
+        let InventoryContent::Object(member) = &mut evidence.replicas[1].1.content else { unreachable!() };
+        member.is_complete = false;
+        let create_extent = |(range, sequence)| ExtentVersion { range, sequence: Sequence(sequence) };
+        evidence.undecodable_extents.insert(ReplicaId(1), vec![create_extent((10..20, 1))]);
+        evidence.overwrites.insert(ReplicaId(3), overwrites.into_iter().map(create_extent).collect());
+        assert_eq!(restore_evidence(evidence, 1).0, expected);
+    }
+}
+
+#[test]
+fn a_repeated_restore_creates_an_object_that_the_returned_disks_have_never_activated() {
+    for (was_new, expected) in [(true, FileOutcome::Rebuilt), (false, FileOutcome::Damaged)] {
+        let mut summary = create_summary(2, false);
+        summary.record.generation = Generation(5).get_next_branch_start();
+        let mut evidence = create_evidence(&summary, &[(1, 3, [1, 2]), (2, 3, [1, 2])], false);
+        let label = create_summary(2, was_new).encode_label(Timestamp::default());
+        let inventory = ObjectInventory { object: ObjectId(2), label, ..ObjectInventory::default() };
+        let content = InventoryContent::Object(Box::new(inventory));
+        evidence.replicas.push((
+            TargetId(3),
+            InventoryEntry { file: FILE, replica: ReplicaId(3), stored_bytes: 0, content },
+        ));
+        assert_eq!(restore_evidence(evidence, 0).0, expected);
+    }
+}
+
+#[test]
+fn a_third_restore_does_not_return_to_the_history_that_the_second_has_rejected() {
+    let branch_start = Generation(5).get_next_branch_start();
+    for (offset, expected_object) in [(1, 1), (1 + branches::SKIPPED_GENERATION_COUNT, 9)] {
+        let mut summary = create_summary(1, false);
+        let mut evidence = create_evidence(&summary, &[(1, 3, [1, 2]), (2, 3, [1, 2])], false);
+        summary.components[0].first_object = ObjectId(9 + 2 * MIN_SKIPPED_ID_COUNT);
+        summary.record.generation = Generation(branch_start.0 + offset);
+        for mut replica in create_evidence(&summary, &[(3, 3, [3, 4]), (4, 3, [3, 4])], false).replicas {
+            let InventoryContent::Object(inventory) = &mut replica.1.content else { unreachable!() };
+            inventory.object = summary.components[0].first_object;
+            evidence.replicas.push(replica);
+        }
+        let (outcome, record) = restore_evidence(evidence, 0);
+        assert_eq!(
+            (outcome, record.objects[0].id.0 % MIN_SKIPPED_ID_COUNT),
+            (FileOutcome::Outdated, expected_object)
+        );
+    }
+}
+
+#[test]
+fn a_member_that_its_activation_has_not_created_yet_is_no_later_write_set() {
+    let mut evidence = create_evidence(&create_summary(1, false), &[(1, 3, [1, 2])], false);
+    let InventoryContent::Object(primary) = &mut evidence.replicas[0].1.content else { unreachable!() };
+    primary.activated_epoch = Epoch(4);
+    let outcomes = [(0, 2), (2, 2), (0, 1)].map(|(lost_domain_count, last_target)| {
+        let present_targets = (1..=last_target).map(TargetId).collect();
+        let disks = RestoredDisks { lost_domain_count, present_targets, ..RestoredDisks::default() };
+        let restorer = Restorer(evidence.clone(), disks, OnceLock::new());
+        MemoryView::default().apply_command(&restorer, &[]).unwrap();
+        restorer.2.into_inner().unwrap()
+    });
+    assert_eq!(outcomes, [FileOutcome::Rebuilt, FileOutcome::Outdated, FileOutcome::Outdated]);
+}
+
+#[test]
 fn a_copy_in_a_mirror_of_an_abandoned_tier_is_outdated() {
-    let evidence = create_evidence(&create_summary(1, false), &[], true);
-    let disks = RestoredDisks { is_tier_lost: true, ..RestoredDisks::default() };
-    let restorer = Restorer(evidence, disks, OnceLock::new());
-    MemoryView::default().apply_command(&restorer, &[]).unwrap();
-    assert_eq!(restorer.2.into_inner().unwrap(), FileOutcome::Outdated);
+    for (last_hidden_copy, expected) in
+        [(COPY.id.get_next(), FileOutcome::Outdated), (COPY.id, FileOutcome::Rebuilt)]
+    {
+        let evidence = create_evidence(&create_summary(1, false), &[], true);
+        let tier_loss = TierLoss { last_hidden_copy, ..TierLoss::default() };
+        let restorer =
+            Restorer(evidence, RestoredDisks { tier_loss, ..RestoredDisks::default() }, OnceLock::new());
+        MemoryView::default().apply_command(&restorer, &[]).unwrap();
+        assert_eq!(restorer.2.into_inner().unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_file_without_data_is_unchanged_only_if_nothing_can_hide_a_later_write() {
+    let lost_tier = TierLoss { last_hidden_copy: ArchiveCopyId(u64::MAX), ..TierLoss::default() };
+    for (lost_domain_count, tier_loss, expected) in [
+        (1, TierLoss::default(), FileOutcome::Unchanged),
+        (2, TierLoss::default(), FileOutcome::Damaged),
+        (0, lost_tier, FileOutcome::Damaged),
+        (0, TierLoss { has_unassigned_copy: true, ..TierLoss::default() }, FileOutcome::Damaged),
+    ] {
+        let disks = RestoredDisks { lost_domain_count, tier_loss, ..RestoredDisks::default() };
+        let restorer = Restorer(FileEvidence::default(), disks, OnceLock::new());
+        MemoryView::default().apply_command(&restorer, &[]).unwrap();
+        assert_eq!(restorer.2.into_inner().unwrap(), expected, "{lost_domain_count} {tier_loss:?}");
+    }
 }

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::tier::SetTier;
 use stripefs_controller_state::record::archive::{ArchiveCounters, TierRecord};
-use stripefs_controller_state::record::tables::{ABANDONED_COPIES, ARCHIVE_COPIES, TIER};
+use stripefs_controller_state::record::tables::{ABANDONED_COPIES, ARCHIVE_COPIES, HAS_ABANDONED_TIER, TIER};
 use stripefs_protocol::Call;
 use stripefs_protocol::archive::{
     AbandonedCopies, ArchiveId, ProbeReplacementTier, ProbeTier, TierConfiguration, TierLocation,
@@ -69,6 +69,12 @@ impl Controller {
         if is_default && previous.as_ref().is_some_and(|record| !record.is_default) {
             return Err(MetadataError::Unavailable("an administrator has configured the tier".into()));
         }
+        // Nothing shows that another location has the copies of this one, if it may be one that was abandoned.
+        let previous_checksum =
+            previous.as_ref().map(|record| record.configuration.location.compute_checksum());
+        let may_lack_copies = abandons_copies
+            || ((!has_copies || previous_checksum != Some(location.compute_checksum()))
+                && self.read_state(|view, _| HAS_ABANDONED_TIER.get_row(view, &()))?.is_some());
         let generate_id =
             || ArchiveId(u128::from(self.runtime.get_random()) << 64 | u128::from(self.runtime.get_random()));
         let (revision, archive) = previous.map_or_else(
@@ -80,7 +86,10 @@ impl Controller {
         let first = servers.first().ok_or(MetadataError::Unavailable("no storage server is up".into()))?;
         let writes_marker = abandons_copies || !has_copies;
         let create_probe = |writes_marker| ProbeTier { tier: configuration.clone(), writes_marker };
-        if abandons_copies && has_copies {
+        if may_lack_copies {
+            if !writes_marker {
+                self.probe_tier(first, &configuration, create_probe(false)).await?;
+            }
             let last_copy = self.read_state(|view, _| ArchiveCounters::load(view))?.last_copy;
             let abandoned = AbandonedCopies { tier_revision: revision, last_copy };
             let call = ProbeReplacementTier { tier: configuration.clone(), abandoned };

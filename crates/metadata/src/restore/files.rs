@@ -8,6 +8,7 @@ use stripefs_controller_state::restore::{FileEvidence, FileOutcome, FoundCopy, R
 use stripefs_layout::{FileId, ReplicaId, Timestamp};
 use stripefs_protocol::inventory::InventoryEntry;
 
+use super::fragments::check_references;
 use crate::failure::Result;
 use crate::namespace::get_path;
 use crate::namespace::lost_files::{LostAndFound, create_unnamed_file, delete_file, remove_privileges};
@@ -89,6 +90,7 @@ impl FileRestorer {
                 }
             }
         }
+        check_references(transaction, file, &mut evidence)?;
         Ok(evidence)
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefs_consensus::{StoreError, decode_value};
+use stripefs_consensus::{StateBuilder, StoreError, decode_value};
 use stripefs_controller_state::list_revoked_names;
 use stripefs_controller_state::record::ServerRecord;
 use stripefs_controller_state::record::tables::{Counters, RESTORED_BACKUPS, SERVERS, TARGETS};
@@ -20,7 +20,8 @@ use stripefs_protocol::metadata::{
 use stripefs_rpc::{Peer, Responder, Role, Service};
 use stripefs_runtime::Runtime;
 
-use super::{AbsentServers, EvidenceRow, Restore, ServerReports};
+use super::fragments::store_page;
+use super::{AbsentServers, EvidenceRow, Restore, ServerReports, StagedState};
 use crate::failure::Result;
 
 /// The backup does not name the servers that joined later. Each running one calls within this time.
@@ -38,6 +39,8 @@ struct Report {
     server: ServerReport,
     /// `None` until the report is complete.
     settings: Option<LearnedSettings>,
+    /// Releases up to 0.4.0 list no indexes, without which nothing proves that coded data is decodable.
+    lists_indexes: bool,
     /// Why one of its disks could not be listed.
     listing_error: Option<String>,
     /// Of the last part, or of the server's first call. A server that keeps starting again does not advance it.
@@ -48,8 +51,8 @@ struct Report {
     first_target: TargetId,
 }
 
-struct Collection {
-    restore: Restore,
+struct Collection<S> {
+    restore: Restore<S>,
     reports: BTreeMap<String, Report>,
     /// When each server that is still registered with the earlier cluster last called. Clients can write to those.
     heartbeat_times: BTreeMap<Arc<str>, BootTime>,
@@ -58,7 +61,7 @@ struct Collection {
     returned_servers: BTreeSet<String>,
 }
 
-pub struct InventoryService {
+pub struct InventoryService<S = StateBuilder> {
     runtime: Runtime,
     /// The servers of the backup, each with the IDs of its disks.
     servers: Vec<(ServerRecord, Vec<u128>)>,
@@ -68,7 +71,7 @@ pub struct InventoryService {
     earlier_backup: Option<BackupId>,
     absent: AbsentServers,
     revoked_names: BTreeSet<String>,
-    collection: Mutex<Option<Collection>>,
+    collection: Mutex<Option<Collection<S>>>,
 }
 
 fn find_own_target(entry: &InventoryEntry) -> Option<TargetId> {
@@ -76,7 +79,7 @@ fn find_own_target(entry: &InventoryEntry) -> Option<TargetId> {
     inventory.write_set.iter().find(|(replica, _)| *replica == entry.replica).map(|(_, target)| *target)
 }
 
-impl Collection {
+impl<S: StagedState> Collection<S> {
     /// Returns what the server is to do: send its inventory, or wait.
     fn admit_server(
         &mut self,
@@ -99,6 +102,7 @@ impl Collection {
         let report = Report {
             server: ServerReport { request, hints: Vec::new(), unusable_disks },
             settings: None,
+            lists_indexes: false,
             listing_error: None,
             progress_time,
             part_counts: (0, max_part_count),
@@ -121,6 +125,17 @@ impl Collection {
             (report.progress_time, report.part_counts.1) = (now, report.part_counts.0);
         }
         let (disk, entries) = match part {
+            InventoryPart::Indexes(pages) if pages.is_empty() => {
+                report.lists_indexes = true;
+                return Ok(());
+            }
+            InventoryPart::Indexes(pages) => {
+                return self.restore.state.update_rows(|transaction| {
+                    pages.iter().for_each(|page| store_page(transaction, page));
+                    Ok(())
+                });
+            }
+            InventoryPart::Replicas { .. } if !report.lists_indexes => return Ok(()),
             InventoryPart::Replicas { disk, entries } => (disk, entries),
             InventoryPart::Failure { disk, error } => {
                 report.server.unusable_disks.insert(disk);
@@ -145,8 +160,12 @@ impl Collection {
     }
 }
 
-impl InventoryService {
-    pub fn new(runtime: Runtime, restore: Restore, absent: AbsentServers) -> Result<Arc<Self>, StoreError> {
+impl<S: StagedState> InventoryService<S> {
+    pub fn new(
+        runtime: Runtime,
+        restore: Restore<S>,
+        absent: AbsentServers,
+    ) -> Result<Arc<Self>, StoreError> {
         let view = restore.state.get_view();
         let targets = TARGETS.scan_rows(&*view, &(), None, usize::MAX)?;
         let servers = SERVERS.scan_rows(&*view, &(), None, usize::MAX)?.into_iter().map(|(id, server)| {
@@ -209,7 +228,7 @@ impl InventoryService {
         disks.map(|((identity, _), _)| identity.disk).collect()
     }
 
-    fn find_refusal(&self, collection: &Collection) -> Option<String> {
+    fn find_refusal(&self, collection: &Collection<S>) -> Option<String> {
         let names = Some(&collection.returned_servers).filter(|names| !names.is_empty())?;
         let backup =
             self.earlier_backup.map_or("the backup of that restore".into(), |backup| backup.to_string());
@@ -219,7 +238,7 @@ impl InventoryService {
         ))
     }
 
-    fn find_wait_reason(&self, collection: &Collection) -> Option<String> {
+    fn find_wait_reason(&self, collection: &Collection<S>) -> Option<String> {
         let now = self.runtime.get_boot_time();
         let is_alive =
             |report: &Report| report.settings.is_some() || now - report.progress_time < PART_TIMEOUT;
@@ -245,6 +264,8 @@ impl InventoryService {
             .map(|(name, _)| name)
             .collect();
         let failure = awaited.clone().find_map(|(name, report)| Some((name, report.listing_error.as_ref()?)));
+        let is_outdated = |report: &Report| report.settings.is_some() && !report.lists_indexes;
+        let outdated: Vec<_> = reports.keys().filter(|name| is_outdated(reports[*name])).collect();
         let listing: Vec<_> = reports.keys().filter(|name| reports[*name].settings.is_none()).collect();
         let known: BTreeSet<_> = names
             .chain(reports.keys().copied())
@@ -256,7 +277,11 @@ impl InventoryService {
             .map_or(collection.restore.highest_ids.lock().server_count, |summary| summary.server_count);
         let unknown_count = (server_count as usize).saturating_sub(known.len());
         let advice = "start them, or name them with --lost or --removed";
-        if !silent.is_empty() {
+        if !outdated.is_empty() {
+            Some(format!(
+                "the storage servers {outdated:?} run an earlier release than this command; upgrade and restart them"
+            ))
+        } else if !silent.is_empty() {
             Some(format!("the storage servers {silent:?} have not reported; {advice}"))
         } else if !partial.is_empty() {
             Some(format!(
@@ -274,7 +299,7 @@ impl InventoryService {
     }
 
     /// Ends the collection once it is complete.
-    pub fn finish_collection(&self) -> Result<(Restore, ServerReports), Obstacle> {
+    pub fn finish_collection(&self) -> Result<(Restore<S>, ServerReports), Obstacle> {
         let mut obstacle = None;
         let collection = self.collection.lock().take_if(|collection| {
             let refusal = self.find_refusal(collection).map(Obstacle::Refusal);
@@ -326,7 +351,7 @@ impl InventoryService {
     }
 }
 
-impl Service for InventoryService {
+impl<S: StagedState> Service for InventoryService<S> {
     fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
         let (runtime, peer) = (self.runtime.clone(), peer.clone());
         self.runtime.clone().spawn(async move {

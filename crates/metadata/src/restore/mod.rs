@@ -1,31 +1,36 @@
 //! Builds a new cluster's state from a backup, and from what the targets and the tier hold now.
 //!
-//! The steps are [`Restore::import_part`] for each part, [`InventoryService`], [`Restore::add_copies`]
-//! and [`Restore::finish_restore`]. All methods of [`Restore`] block on the disk.
+//! The steps are [`Restore::import_part`] for each part, [`InventoryService`], [`Restore::list_copies`]
+//! and [`Restore::finish_restore`]. The methods of [`Restore`] that are not `async` block on the disk.
 
+mod copies;
 mod files;
+mod fragments;
 mod inventory;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
+pub use copies::ListingError;
 pub use files::RestoredFile;
 use files::{EVIDENCE, EvidenceRow, FileRestorer};
+use fragments::INDEX_PAGES;
 pub use inventory::{InventoryService, Obstacle};
 use parking_lot::Mutex;
 use stripefs_consensus::{StateBuilder, StoreError, Transaction, View, decode_row_page};
-use stripefs_controller_state::record::archive::{ArchiveCounters, TierRecord};
+use stripefs_controller_state::command::tier::record_abandonment;
+use stripefs_controller_state::record::archive::TierRecord;
 use stripefs_controller_state::record::tables::{
-    ARCHIVE_COPIES, Counters, FILES, LAST_BACKUP, RESTORE_ANCESTRY, RESTORE_BOUNDS, RESTORED_BACKUPS,
-    RETIRED_COPIES, REVOKED_NAMES, TIER,
+    Counters, LAST_BACKUP, RESTORE_ANCESTRY, RESTORE_BOUNDS, RESTORED_BACKUPS, RETIRED_COPIES, REVOKED_NAMES,
+    TIER,
 };
-pub use stripefs_controller_state::restore::{AbsentServers, FileOutcome, FoundCopy};
+pub use stripefs_controller_state::restore::{AbsentServers, FileOutcome};
 use stripefs_controller_state::restore::{
-    HighestIds, MIN_SKIPPED_ID_COUNT, ServerReport, restore_membership,
+    HighestIds, MIN_SKIPPED_ID_COUNT, ServerReport, TierLoss, restore_membership,
 };
-use stripefs_layout::{ArchiveCopyId, FileId};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::archive::{TierConfiguration, TierIdentity};
 use stripefs_protocol::backup::BackupId;
@@ -33,7 +38,7 @@ use stripefs_protocol::inventory::LearnedSettings;
 use stripefs_protocol::metadata::MetadataError;
 use stripefs_runtime::Runtime;
 
-use crate::failure::{Failure, Result};
+use crate::failure::Result;
 use crate::quota::charge_changed_files;
 use crate::service::generate_key;
 use crate::state::check_schema;
@@ -42,13 +47,46 @@ use crate::state::tables::{CAPABILITY_KEY, LEADER_TERM, SESSIONS, update_counter
 
 const ROWS_PER_TRANSACTION: usize = 4096;
 
-pub struct Restore {
-    state: StateBuilder,
+/// The rows of a restore, which no replica has yet.
+pub trait StagedState: Send + Sync + 'static {
+    fn get_view(&self) -> Arc<dyn View>;
+
+    /// Applies the changes of `update` unless it fails.
+    fn update_rows<T, E: From<StoreError>>(
+        &self,
+        update: impl FnOnce(&mut dyn Transaction) -> Result<T, E>,
+    ) -> Result<T, E>;
+}
+
+impl StagedState for StateBuilder {
+    fn get_view(&self) -> Arc<dyn View> {
+        self.get_view()
+    }
+
+    fn update_rows<T, E: From<StoreError>>(
+        &self,
+        update: impl FnOnce(&mut dyn Transaction) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.update_rows(update)
+    }
+}
+
+pub struct Restore<S = StateBuilder> {
+    state: S,
     last_key: Bytes,
     highest_ids: Mutex<HighestIds>,
-    /// The tier could not be listed, or its copies were abandoned after the backup.
-    pub is_tier_lost: bool,
-    pub last_abandoned_copy: Option<ArchiveCopyId>,
+    tier_loss: TierLoss,
+    has_unread_copies: bool,
+}
+
+pub struct RestoredState<S> {
+    pub state: S,
+    /// Exceeds every term of the earlier cluster.
+    pub term: u64,
+    /// The missing disks may have held a whole file that is newer than the backup.
+    pub has_lost_domains: bool,
+    /// The tier may have, or have had, a copy or an update that no file got.
+    pub has_unread_copies: bool,
 }
 
 /// The storage servers that have reported, and those that will not.
@@ -120,13 +158,15 @@ fn reset_clients(transaction: &mut dyn Transaction, key: &CapabilityKey) -> Resu
 impl Restore {
     /// Refuses a directory that is in use or holds a replica.
     pub fn create(directory: &Path) -> Result<Self, StoreError> {
-        Ok(Self {
-            state: StateBuilder::create(directory)?,
-            last_key: Bytes::new(),
-            highest_ids: Mutex::default(),
-            is_tier_lost: false,
-            last_abandoned_copy: None,
-        })
+        Ok(Self::new(StateBuilder::create(directory)?))
+    }
+}
+
+impl<S: StagedState> Restore<S> {
+    /// `state` is empty, or has the rows of a backup.
+    pub fn new(state: S) -> Self {
+        let (last_key, highest_ids, tier_loss) = Default::default();
+        Self { state, last_key, highest_ids, tier_loss, has_unread_copies: false }
     }
 
     /// The parts must be imported in order.
@@ -176,45 +216,13 @@ impl Restore {
         })
     }
 
-    /// Returns the file of which the backup has `copy` as a complete copy.
-    pub fn find_archived_file(&self, copy: ArchiveCopyId) -> Result<Option<FileId>, StoreError> {
-        let view = self.state.get_view();
-        let Some(file) = ARCHIVE_COPIES.get_row(&*view, &copy)? else { return Ok(None) };
-        let record = FILES.get_row(&*view, &file)?;
-        Ok(record
-            .filter(|record| record.archive.upload.is_none_or(|upload| upload.copy.id != copy))
-            .map(|_| file))
-    }
-
-    /// Records copies in the tier. One whose file is unknown is never deleted.
-    pub fn add_copies(&self, copies: Vec<(Option<FileId>, FoundCopy)>) -> Result<(), StoreError> {
-        self.state.update_rows(|transaction| {
-            let (last_copy, mut highest_ids) =
-                (ArchiveCounters::load(transaction)?.last_copy, self.highest_ids.lock());
-            for (file, copy) in copies {
-                highest_ids.copy = highest_ids.copy.max(copy.id);
-                highest_ids.file = highest_ids.file.max(file.unwrap_or_default());
-                let is_retired =
-                    copy.id <= last_copy && ARCHIVE_COPIES.get_row(transaction, &copy.id)?.is_none();
-                match file {
-                    _ if is_retired => {}
-                    Some(file) => EvidenceRow::Copy(Box::new(copy)).put_row(transaction, file),
-                    None => ARCHIVE_COPIES.put_row(transaction, &copy.id, &FileId::default()),
-                }
-            }
-            Ok(())
-        })
-    }
-
-    /// Rebuilds every file and passes it to `report_file`. Then makes the directory that of the replica at
-    /// `address`, which the others join. Returns whether missing disks may have held all of a file's changes.
+    /// Rebuilds every file and passes it to `report_file`. The state keeps the cluster version of the backup.
     pub fn finish_restore(
         self,
         runtime: &Runtime,
         ServerReports { reports, settings, absent }: ServerReports,
-        (address, other_addresses): (SocketAddr, &[SocketAddr]),
         mut report_file: impl FnMut(RestoredFile),
-    ) -> Result<bool, MetadataError> {
+    ) -> Result<RestoredState<S>, MetadataError> {
         let (state, mut highest_ids, now) =
             (self.state, self.highest_ids.into_inner(), runtime.get_wall_time());
         let labels = reports.iter().flat_map(|report| &report.request.disks);
@@ -222,8 +230,10 @@ impl Restore {
         let skipped_count = MIN_SKIPPED_ID_COUNT + runtime.get_random() % MIN_SKIPPED_ID_COUNT;
         let (mut restorer, term) = state.update_rows(|transaction| -> Result<_> {
             let mut disks = restore_membership(transaction, &reports, &absent)?;
-            disks.is_tier_lost = self.is_tier_lost;
-            disks.last_abandoned_copy = self.last_abandoned_copy;
+            disks.tier_loss = self.tier_loss;
+            if self.tier_loss.last_hidden_copy != Default::default() {
+                record_abandonment(transaction)?;
+            }
             add_revocations(transaction, &settings)?;
             let mut restorer = FileRestorer::new(transaction, disks, now)?;
             let last_epoch = highest_ids.epoch.max(Counters::load(transaction)?.last_epoch);
@@ -247,7 +257,10 @@ impl Restore {
         }
         while state.update_rows(|transaction| cancel_copy_deletions(transaction))? {}
         debug_assert!(EVIDENCE.scan_rows(&*state.get_view(), &(), None, 1).is_ok_and(|rows| rows.is_empty()));
-        state.found_cluster(address, other_addresses, term).map_err(Failure::from)?;
-        Ok(restorer.disks.can_hide_objects())
+        debug_assert!(
+            INDEX_PAGES.scan_rows(&*state.get_view(), &(), None, 1).is_ok_and(|rows| rows.is_empty())
+        );
+        let has_lost_domains = restorer.disks.can_hide_objects();
+        Ok(RestoredState { state, term, has_lost_domains, has_unread_copies: self.has_unread_copies })
     }
 }

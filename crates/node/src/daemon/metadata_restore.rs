@@ -24,7 +24,7 @@ use super::{load_server_credential, restrict_directory, restrict_new_files};
 use crate::configuration::{Configuration, resolve_address};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-pub(super) const CONCURRENT_READ_COUNT: usize = 32;
+const CONCURRENT_READ_COUNT: usize = 32;
 /// What a file system, a replica without entries, or an interrupted restore leaves in a directory.
 const PERMITTED_NAMES: [&str; 6] = ["lost+found", "format", "format.new", "lock", "log", "state"];
 
@@ -43,7 +43,7 @@ pub struct RestoreOptions {
 
 /// Why files may have lost data without being listed.
 pub struct UnlistedLosses {
-    /// The lost disks may have held all changes of a file.
+    /// The lost disks may have held a whole file that is newer than the backup.
     pub has_lost_domains: bool,
     pub has_unread_copies: bool,
     /// The backup's records may outrank the labels of a cluster that was restored later.
@@ -192,7 +192,7 @@ pub async fn restore_metadata(
         Listener::bind(address, &credential).with_context(|| format!("cannot listen on {address}"))?;
     runtime.spawn(listener.serve(service.clone()));
 
-    let (mut restore, reports) = wait_for_inventories(&service).await?;
+    let (restore, reports) = wait_for_inventories(&service).await?;
     let superseding_backup = restore.find_superseding_backup(&reports)?;
     if let Some(backup) = superseding_backup.filter(|_| !is_explicit) {
         bail!(
@@ -206,19 +206,18 @@ pub async fn restore_metadata(
             "stripefs: disk {disk:032x} of storage server {name:?} counts as lost; restart the server without it"
         ));
     }
-    let has_unread_copies =
-        !restore_tier(&mut restore, backup_tier, reports.find_tier(), &options, credential.get_cluster_id())
-            .await?;
+    let cluster_id = credential.get_cluster_id();
+    let restore =
+        restore_tier(&runtime, restore, backup_tier, reports.find_tier(), &options, cluster_id).await?;
     print_diagnostic(format_args!(
         "rebuilding the layouts from {}",
         join_items(reports.list_names().map(escape_text), ", ")
     ));
-    let has_lost_domains = block_in_place(|| {
-        restore.finish_restore(&runtime, reports, (address, &other_addresses), report_file)
-    })?;
+    let restored = block_in_place(|| restore.finish_restore(&runtime, reports, report_file))?;
+    block_in_place(|| restored.state.found_cluster(address, &other_addresses, restored.term))?;
     Ok(UnlistedLosses {
-        has_lost_domains,
-        has_unread_copies,
+        has_lost_domains: restored.has_lost_domains,
+        has_unread_copies: restored.has_unread_copies,
         is_backup_abandoned: superseding_backup.is_some(),
     })
 }

@@ -52,6 +52,8 @@ impl Host {
             SocketAddr::V4(address) if address.ip().octets()[2] == 2 => {
                 Self::Storage(address.ip().octets()[3].into())
             }
+            // The server that stands for the lost disks after a restore never listens.
+            _ if address.ip().is_unspecified() => Self::Storage(u8::MAX.into()),
             _ => panic!("no server has the address {address}"),
         }
     }

@@ -1,10 +1,14 @@
 //! The storage servers' reports to a restore of the metadata.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use stripefs_engine::MemoryStore;
 use stripefs_metadata::restore::{AbsentServers, InventoryService, Obstacle, Restore};
-use stripefs_protocol::metadata::DiskHealth;
+use stripefs_protocol::Frame;
+use stripefs_protocol::inventory::{InventoryPart, ReportInventory};
+use stripefs_protocol::metadata::{DiskHealth, MetadataRequest, ServerRequest};
+use stripefs_rpc::{Peer, Responder, Service};
 use stripefs_runtime::{Runtime, VirtualEnvironment};
 
 use crate::fixture::*;
@@ -31,4 +35,37 @@ async fn a_disk_that_cannot_be_listed_is_named_and_can_be_omitted() {
             panic!("the restore still waits: {reason:?}")
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_asks_for_the_upgrade_of_a_server_that_lists_no_indexes() {
+    /// Answers the parts that earlier releases never send.
+    struct IndexFilter(Arc<InventoryService>);
+
+    impl Service for IndexFilter {
+        fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
+            match request.clone().decode() {
+                Ok(MetadataRequest::Server(ServerRequest::ReportInventory(ReportInventory {
+                    part: InventoryPart::Indexes(_),
+                    ..
+                }))) => responder.respond::<ReportInventory>(Ok(())),
+                _ => self.0.clone().handle_call(peer, request, responder),
+            }
+        }
+
+        fn handle_message(self: Arc<Self>, _: &Peer, _: Frame) {}
+    }
+
+    let (mut cluster, directory) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let (runtime, restore) =
+        (Runtime::new(VirtualEnvironment::new()), Restore::create(directory.path()).unwrap());
+    let service = InventoryService::new(runtime, restore, AbsentServers::default()).unwrap();
+    cluster.server_links.iter().for_each(|link| link.set_interceptor(|_| Fault::Refuse));
+    cluster.replace_services(|_| Some(Arc::new(IndexFilter(service.clone()))));
+    let restart = cluster.restart_server(0, MemoryStore::new(1));
+    tokio::time::timeout(Duration::from_secs(10), restart).await.unwrap_err();
+    let Err(Obstacle::Wait(reason)) = service.finish_collection() else {
+        panic!("the restore does not wait")
+    };
+    assert!(reason.contains(r#"["server-1"] run an earlier release"#), "{reason}");
 }

@@ -211,7 +211,7 @@ impl RestoreArguments {
         let losses = restore_metadata(&configuration, options, report_file).await?;
         if losses.has_unread_copies {
             print_diagnostic(
-                "stripefs: not all archive copies were read; a file that was released to one is listed as damaged or deleted, or lacks changes",
+                "stripefs: not all archive copies were read; a file that is newer than the backup and was released to one is not listed",
             );
         }
         if losses.is_backup_abandoned {
@@ -221,7 +221,7 @@ impl RestoreArguments {
         }
         if losses.has_lost_domains {
             print_diagnostic(
-                "stripefs: several failure domains are lost; a file whose new data was only there is not listed",
+                "stripefs: several failure domains are lost; a file that is newer than the backup and was only there is not listed",
             );
         }
         print_diagnostic(

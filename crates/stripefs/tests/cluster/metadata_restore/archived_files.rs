@@ -158,7 +158,9 @@ fn a_corrupt_update_fails_the_extraction_and_is_reported_by_the_restore() {
     let output = cluster.build_command(&extract).output().unwrap();
     assert!(!output.status.success() && !cluster.get_directory().join("extracted").exists());
     assert!(String::from_utf8_lossy(&output.stderr).contains("00000000/update is corrupt"), "{output:?}");
-    model.verify_files(cluster, &cluster.restore_metadata("backups", 0..2, 3));
+    let report = cluster.restore_metadata("backups", 0..2, 3);
+    assert_eq!(model.find_entry(&report, "new")["state"], "outdated");
+    assert_content(&File::open(model.get_path(cluster, &report, "new")).unwrap(), &model.0["new"].1);
 }
 
 #[test]
@@ -169,10 +171,11 @@ fn a_repeated_restore_applies_a_repaired_truncate_although_the_mode_has_changed(
     cluster.run_command("metadata backup backups");
     cluster.release_files("mnt/0");
     cluster.wait_for_deletions();
+    let directories = BTreeMap::from(names.map(|name| (name, get_update_directory(cluster, name))));
     let wait_for_update = |name, field: &str| {
         let mut found = None;
         wait_until("the manifest has the change", || {
-            let entries = fs::read_dir(get_update_directory(cluster, name)).into_iter().flatten().flatten();
+            let entries = fs::read_dir(&directories[name]).into_iter().flatten().flatten();
             found = entries.map(|entry| entry.path().join("update")).find_map(|path| {
                 Some((fs::read_to_string(&path).ok().filter(|text| text.contains(field))?, path))
             });
@@ -189,17 +192,18 @@ fn a_repeated_restore_applies_a_repaired_truncate_although_the_mode_has_changed(
     let paths = entries.map(|entry| entry.unwrap().path().join("update"));
     let updates = Vec::from_iter(paths.filter_map(|path| Some((fs::read(&path).ok()?, path))));
     updates.iter().for_each(|(_, path)| fs::write(path, "corrupt").unwrap());
-    cluster.restore_metadata("backups", 0..2, 3);
+    let report = cluster.restore_metadata("backups", 0..2, 3);
 
-    let repaired_directory = get_update_directory(cluster, "repaired");
     let (early, late): (Vec<_>, Vec<_>) =
-        updates.into_iter().partition(|(_, path)| path.starts_with(&repaired_directory));
+        updates.into_iter().partition(|(_, path)| path.starts_with(&directories["repaired"]));
     early.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
     for name in names {
-        fs::set_permissions(cluster.get_path(0, name), fs::Permissions::from_mode(0o700)).unwrap();
+        assert_eq!(model.find_entry(&report, name)["state"], "outdated");
+        fs::set_permissions(model.get_path(cluster, &report, name), fs::Permissions::from_mode(0o700))
+            .unwrap();
         wait_for_update(name, &format!("\"mode\":{}", 0o700));
     }
-    assert!(fs::read(cluster.get_path(0, "read")).unwrap().len() > KIB);
+    assert!(fs::read(model.get_path(cluster, &report, "read")).unwrap().len() > KIB);
     cluster.prepare_restore([]);
     late.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
     let report = cluster.restore_metadata("backups", 0..2, 0);
@@ -334,11 +338,15 @@ fn a_restore_without_its_tier_keeps_the_released_files_for_its_return() {
 fn a_file_that_was_released_after_the_backup_is_damaged_without_its_tier() {
     let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
     model.create_file(cluster, "file", "-c 1", KIB);
+    model.0.insert("unwritten", (cluster.open_file(0, "unwritten").metadata().unwrap().ino(), Vec::new()));
     cluster.run_command("metadata backup backups");
-    cluster.release_files("mnt/0/file");
+    model.write_range(cluster, "unwritten", 0, KIB);
+    cluster.release_files("mnt/0/file mnt/0/unwritten");
     cluster.wait_for_deletions();
     let report = cluster.restore_metadata("backups --lost-tier", 0..2, 3);
-    assert_eq!(model.find_entry(&report, "file")["state"], "damaged");
+    for name in ["file", "unwritten"] {
+        assert_eq!(model.find_entry(&report, name)["state"], "damaged", "{name}");
+    }
     let error = fs::read(model.get_path(cluster, &report, "file")).unwrap_err();
     assert_eq!(error.raw_os_error(), Some(libc::EIO));
     model.verify_files(cluster, &cluster.restore_metadata("backups", 0..2, 0));
@@ -365,12 +373,48 @@ fn a_released_file_whose_copy_was_abandoned_is_damaged() {
     }
 }
 
-/// The fixture's backup is older than most of its files, which come from the labels and manifests of that release.
 #[test]
-fn a_backup_and_copies_of_format_version_1_are_restored() {
+fn a_file_is_damaged_if_its_lost_tier_was_replaced() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    model.create_file(cluster, "file", "-c 1", KIB);
+    cluster.run_command("metadata backup backups");
+    cluster.release_files("mnt/0/file");
+    cluster.wait_for_deletions();
+    cluster.restore_metadata("backups --lost-tier", 0..2, 3);
+    fs::create_dir(cluster.get_directory().join("replacement")).unwrap();
+    wait_until("the tier is replaced", || {
+        cluster
+            .build_command("tier configure --abandon-copies replacement")
+            .output()
+            .unwrap()
+            .status
+            .success()
+    });
+    wait_for_labels(cluster, 0, 2);
+    let report = cluster.restore_metadata("backups --tier replacement", 0..2, 3);
+    assert_eq!(model.find_entry(&report, "file")["state"], "damaged");
+}
+
+#[test]
+fn a_file_is_damaged_if_its_tier_has_returned_to_an_abandoned_location() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    model.create_file(cluster, "file", "-c 1", KIB);
+    fs::create_dir(cluster.get_directory().join("replacement")).unwrap();
+    cluster.run_command("tier configure --abandon-copies replacement");
+    cluster.run_command("metadata backup backups");
+    cluster.release_files("mnt/0/file");
+    cluster.wait_for_deletions();
+    cluster.run_command("tier configure nodes/archive");
+    wait_for_labels(cluster, 0, 2);
+    let report = cluster.restore_metadata("backups --tier nodes/archive", 0..2, 3);
+    assert_eq!(model.find_entry(&report, "file")["state"], "damaged");
+}
+
+/// A fixture's backup is older than most of its files, which come from the labels and manifests of that release.
+fn restore_fixture(release: &str) {
     let cluster = &TestCluster::create(&ClusterOptions { server_count: 3, ..ClusterOptions::default() });
     let directory = cluster.get_directory();
-    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.3.0.tar.gz");
+    let fixture = &format!("{}/tests/fixtures/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut tar = Command::new("tar");
     assert!(
         tar.current_dir(directory).args(["-xzf", fixture, "--no-same-owner"]).status().unwrap().success()
@@ -394,4 +438,14 @@ fn a_backup_and_copies_of_format_version_1_are_restored() {
             );
         }
     }
+}
+
+#[test]
+fn a_backup_and_copies_of_format_version_1_are_restored() {
+    restore_fixture("0.3.0");
+}
+
+#[test]
+fn a_backup_of_cluster_version_4_is_restored() {
+    restore_fixture("0.4.0");
 }

@@ -1,0 +1,182 @@
+//! Lists the copies in the archive tier, and finds out which ones the listing can lack.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use stripefs_archive::{Archive, CopyReader, Manifest};
+use stripefs_consensus::{StoreError, Transaction, View};
+use stripefs_controller_state::record::archive::ArchiveCounters;
+use stripefs_controller_state::record::tables::{ARCHIVE_COPIES, FILES};
+use stripefs_controller_state::restore::FoundCopy;
+use stripefs_layout::{ArchiveCopyId, FileId};
+use stripefs_protocol::archive::ArchiveError;
+use stripefs_runtime::Runtime;
+
+use super::{EvidenceRow, Restore, StagedState};
+
+const CONCURRENT_READ_COUNT: usize = 32;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ListingError {
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// Returns the file of which the backup has `copy` as a complete copy.
+fn find_archived_file(view: &dyn View, copy: ArchiveCopyId) -> Result<Option<FileId>, StoreError> {
+    let Some(file) = ARCHIVE_COPIES.get_row(view, &copy)? else { return Ok(None) };
+    let record = FILES.get_row(view, &file)?;
+    Ok(record
+        .filter(|record| record.archive.upload.is_none_or(|upload| upload.copy.id != copy))
+        .map(|_| file))
+}
+
+/// Returns the bytes of data in the first `length` bytes of the copy.
+async fn count_data_bytes(reader: &CopyReader, length: u64) -> Result<u64, ArchiveError> {
+    let (mut offset, mut data_bytes) = (0, 0);
+    while offset < length {
+        let (ranges, end) = reader.map_data(offset..length, usize::MAX).await?;
+        data_bytes += ranges.iter().map(|range| range.end - range.start).sum::<u64>();
+        offset = end;
+    }
+    Ok(data_bytes)
+}
+
+/// Returns the copy and its file, or `None` if its upload has not finished.
+async fn describe_copy(
+    view: &dyn View,
+    archive: &Archive,
+    id: ArchiveCopyId,
+    report_warning: &(impl Fn(String) + Sync),
+) -> Result<Option<(Option<FileId>, FoundCopy)>, ListingError> {
+    let error = match archive.open_copy_with_readable_updates(id).await {
+        Ok((reader, update_labels, update_error)) => {
+            let Manifest { copy, description, label, chunks } = reader.get_manifest().clone();
+            let run_bytes = chunks.iter().map(|run| {
+                let chunk_bytes = run.table.map_or(copy.chunk_size, |table| table.data_length);
+                (run.count * u64::from(chunk_bytes))
+                    .min(copy.size.saturating_sub(run.first * u64::from(copy.chunk_size)))
+            });
+            let (file, mut data_bytes) = (description.file, run_bytes.sum::<u64>().min(copy.size));
+            if let Some(label) = label.as_ref().filter(|label| label.valid_length < copy.size) {
+                // An unreadable chunk must not prevent the restore, and the total is an upper bound.
+                data_bytes = count_data_bytes(&reader, label.valid_length).await.unwrap_or(data_bytes);
+            }
+            if let Some(error) = &update_error {
+                report_warning(format!("{error}; file {file} may get an earlier size, owner or striping"));
+            }
+            let found = FoundCopy {
+                id,
+                manifest: Some((copy, description)),
+                label,
+                update_labels,
+                has_unreadable_update: update_error.is_some(),
+                data_bytes,
+            };
+            return Ok(Some((Some(file), found)));
+        }
+        Err(error) => error,
+    };
+    let file = find_archived_file(view, id)?;
+    match (&error, file) {
+        (ArchiveError::Unavailable(_), _) => return Err(error.into()),
+        (_, Some(file)) => report_warning(format!("{error}; file {file} keeps the copy")),
+        (ArchiveError::Missing { .. }, None) => return Ok(None),
+        (_, None) => report_warning(format!("{error}; the copy stays in the tier without a file")),
+    }
+    Ok(Some((
+        file,
+        FoundCopy {
+            id,
+            manifest: None,
+            label: None,
+            update_labels: Vec::new(),
+            has_unreadable_update: false,
+            data_bytes: 0,
+        },
+    )))
+}
+
+/// Returns whether a copy that may be a file's newest has no known file. Such a copy is never deleted.
+fn store_copies(
+    transaction: &mut dyn Transaction,
+    copies: Vec<(Option<FileId>, FoundCopy)>,
+) -> Result<bool, StoreError> {
+    let (last_copy, mut has_unassigned_copy) = (ArchiveCounters::load(transaction)?.last_copy, false);
+    for (file, copy) in copies {
+        let known_file = ARCHIVE_COPIES.get_row(transaction, &copy.id)?;
+        match file {
+            // It was retired before the backup.
+            _ if copy.id <= last_copy && known_file.is_none() => {}
+            Some(file) => EvidenceRow::Copy(Box::new(copy)).put_row(transaction, file),
+            None => {
+                // Otherwise an earlier restore has listed its possible files.
+                has_unassigned_copy |= known_file != Some(FileId::default());
+                ARCHIVE_COPIES.put_row(transaction, &copy.id, &FileId::default());
+            }
+        }
+    }
+    Ok(has_unassigned_copy)
+}
+
+impl<S: StagedState> Restore<S> {
+    /// Takes the place of [`Self::list_copies`].
+    pub fn omit_tier(&mut self) {
+        (self.tier_loss.last_hidden_copy, self.has_unread_copies) = (ArchiveCopyId(u64::MAX), true);
+    }
+
+    async fn load_abandoned_copies(
+        &mut self,
+        archive: &Archive,
+        backup_revision: Option<u64>,
+        report_warning: impl Fn(String),
+    ) -> Result<(), ArchiveError> {
+        match archive.read_abandoned_copies().await {
+            Ok(Some(abandoned)) if Some(abandoned.tier_revision) > backup_revision => {
+                report_warning("the tier's copies were abandoned after this backup".into());
+                (self.tier_loss.last_hidden_copy, self.has_unread_copies) = (abandoned.last_copy, true);
+            }
+            Ok(Some(abandoned)) => self.tier_loss.last_abandoned_copy = abandoned.last_copy,
+            Ok(None) => {}
+            Err(error @ ArchiveError::Unavailable(_)) => return Err(error),
+            Err(error) => {
+                report_warning(format!("{error}; each missing copy counts as abandoned"));
+                self.omit_tier();
+            }
+        }
+        Ok(())
+    }
+
+    /// Records the copies in `archive`. `backup_revision` is that of the backup's tier.
+    pub async fn list_copies(
+        mut self,
+        runtime: &Runtime,
+        archive: &Archive,
+        backup_revision: Option<u64>,
+        report_warning: impl Fn(String) + Sync,
+    ) -> Result<Self, ListingError> {
+        archive.check_marker().await?;
+        self.load_abandoned_copies(archive, backup_revision, &report_warning).await?;
+        for group in archive.list_groups().await? {
+            let view = self.state.get_view();
+            let reads = stream::iter(archive.list_copies(group).await?)
+                .map(|id| describe_copy(&*view, archive, id, &report_warning));
+            let copies: Vec<_> = reads.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
+            self =
+                runtime.run_blocking(move || self.add_copies(copies.into_iter().flatten().collect())).await?;
+        }
+        Ok(self)
+    }
+
+    fn add_copies(mut self, copies: Vec<(Option<FileId>, FoundCopy)>) -> Result<Self, StoreError> {
+        let highest_ids = self.highest_ids.get_mut();
+        for (file, copy) in &copies {
+            highest_ids.copy = highest_ids.copy.max(copy.id);
+            highest_ids.file = highest_ids.file.max(file.unwrap_or_default());
+            self.has_unread_copies |= file.is_none() || copy.has_unreadable_update;
+        }
+        self.tier_loss.has_unassigned_copy |=
+            self.state.update_rows(|transaction| store_copies(transaction, copies))?;
+        Ok(self)
+    }
+}
