@@ -91,6 +91,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Simulator](simulator.md)
 - [Simulating coded files](simulating-coded-files.md)
+- [Testing upgrades, and shortening CI](upgrade-tests.md)
 - [The fault audit](fault-audit.md)
 - [Real applications, the kernel's cache, and fuzzing](applications.md)
 - [Assumptions about libraries and the kernel](assumptions.md)

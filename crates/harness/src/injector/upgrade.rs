@@ -93,7 +93,7 @@ impl Injector<'_> {
         let query_time = Instant::now();
         administrator.run_successful_command(&["upgrade", "status"])?;
         let (delay, start) =
-            (query_time.elapsed().mul_f64(self.random.random_range(0.5..1.5)), get_unix_time());
+            (query_time.elapsed().mul_f64(self.random.random_range(0.4..1.0)), get_unix_time());
         thread::scope(|scope| {
             let command = scope.spawn(|| administrator.run_successful_command(&["upgrade", "finalize"]));
             thread::sleep(delay);

@@ -12,7 +12,7 @@ use stripefs_local::{ClusterOptions, NodeKind, NodeName};
 
 use self::job::{Activity, Job, run_beside_job};
 use crate::fixture::{CommandRunner, EXECUTABLE, TestCluster, assert_contains, expect_success, wait_until};
-use crate::workload::list_items;
+use crate::workload::{MIB, assert_content, list_items};
 
 const BINARY_VARIABLE: &str = "STRIPEFS_PREVIOUS_BINARY";
 const BUILD_SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/upgrade/build-previous-release");
@@ -124,6 +124,16 @@ impl Administrator<'_> {
         self.finish_step(&format!("the leader runs {release:?}"));
     }
 
+    /// Lets every activity run in the current mix of releases, and checks the cluster with the CLI of each.
+    fn check_cluster(&self) {
+        self.job.wait_for_rounds(&Activity::ALL);
+        for release in Release::ALL {
+            for command in ["status", "mirror verify stripefs:/idle"] {
+                run_command_of(self.cluster, release, command);
+            }
+        }
+    }
+
     fn compare_states(&self) {
         let marker = self.cluster.start_metadata_checkpoints(&self.cluster.get_mount_point(0)).unwrap();
         let row_count = self.job.pause_calls(|| {
@@ -139,16 +149,17 @@ impl Administrator<'_> {
 fn job_sees_no_error_while_nodes_roll_forward_and_back_and_the_upgrade_is_finalized() {
     use Release::{Current, Previous};
     let cluster = &start_previous_cluster(SERVER_COUNT, MOUNT_COUNT);
+    let idle_content = cluster.create_striped_file("idle", "-c 2 --data-count 2 --parity-count 1", 6 * MIB);
     let (server, mount) = (NodeName::for_storage, NodeName::for_mount);
     run_beside_job(cluster, |job| {
         let administrator = Administrator { cluster, job, start_time: Instant::now() };
         administrator.switch_nodes([server(0), server(1), server(2), mount(0)], Current);
         administrator.change_leader(Current);
-        job.wait_for_rounds(&Activity::ALL);
+        administrator.check_cluster();
         administrator.switch_nodes([server(0), mount(0)], Previous);
         administrator.switch_nodes([mount(1)], Current);
         administrator.change_leader(Previous);
-        job.wait_for_rounds(&Activity::ALL);
+        administrator.check_cluster();
         // A restarted replica replays its log, so each release has applied the commands of both.
         let replicas = cluster.list_nodes(NodeKind::Metadata).unwrap();
         administrator.switch_nodes([replicas[0]], Previous);
@@ -165,9 +176,10 @@ fn job_sees_no_error_while_nodes_roll_forward_and_back_and_the_upgrade_is_finali
         administrator.finish_step("the upgrade is finalized");
         // The last mount stays on the previous release.
         administrator.switch_nodes([mount(0)], Current);
-        job.wait_for_rounds(&Activity::ALL);
+        administrator.check_cluster();
         administrator.compare_states();
     });
+    assert_content(&cluster.open_file(0, "idle"), &idle_content);
     cluster.run_command("fsck");
     cluster.run_command("mirror verify mnt/2");
 }
