@@ -1,4 +1,4 @@
-# Extending writes stall beside a read-only descriptor (open)
+# Extending writes stall beside a read-only descriptor
 
 **Found by.** The project. An independent tester (a model) reproduced it.
 
@@ -14,3 +14,7 @@
 | At the first write | 1.5 s |
 
 Both give every reader of such a file the wrong answers of [K1](K1_statx_shows_inflated_size.md). They trade a stall for a wrong answer, so they were removed. The second also comes too late for writers that start together, because a write chooses its lock before it waits (Linux 6.12, `fs/fuse/file.c:1386`).
+
+**Fix.** The first of them was [adopted later](../inflated-size.md).
+
+**Test.** `extension::extending_writes_reach_the_mount_in_parallel`.

@@ -1,4 +1,4 @@
-# A cached last page shows zeros after an extension has raced with a truncate (open)
+# A cached last page shows zeros after an extension has raced with a truncate
 
 **Found by.** An independent tester (a model).
 
@@ -9,4 +9,4 @@
 **Failed attempt.** The mount dropped the pages from the truncate's size on before that reply, and the tester's script had no difference in 313 rounds.
 That needs short reads to wait, which [stalled other calls](sendfile_after_racing_truncate_returns_zeros.md), so it was not merged.
 
-**Test.** `sendfile_after_racing_truncate_returns_zeros` has the same trigger and symptom, without the second thread.
+**Fix.** The [fix of short reads](sendfile_after_racing_truncate_returns_zeros.md) drops that page. Half of its test's files have the second thread.

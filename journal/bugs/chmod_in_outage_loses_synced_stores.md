@@ -13,9 +13,7 @@ only if the size could be too large, so it was answered before the size had rise
 **Fix.** A lost lease inflates the size beside those calls, also `fallocate`, `copy_file_range` and a truncate. Where it still cannot, a page
 read with data after the kernel's size waits for the raise, so no store is lost.
 
-**What remains.** The old end of file stays visible [beside an `O_APPEND` descriptor](K4_asynchronous_read_finds_old_end.md) before the
-first page read. It also does during a truncate of a file that may have dirty pages: the kernel cannot drop the last page then, so an
-inflated size would make its zeros content.
+**What remains.** The old end of file stays visible [during a truncate of a file with dirty pages](K4_asynchronous_read_finds_old_end.md).
 
 **Test.** `lost_lease::lost_lease_inflates_the_size_beside_calls_that_hold_the_inode_lock` and
 `page_read_waits_for_the_raise_after_a_lost_lease`.

@@ -1,4 +1,4 @@
-# A `close` that reports a failed write-back releases no `fcntl` lock (open)
+# A `close` that reports a failed write-back releases no `fcntl` lock
 
 **Found by.** An independent tester (a model).
 
@@ -7,7 +7,6 @@ Another mount could not get the lock 20 s later. 0.3.0 does the same.
 
 **Cause (from the source).** `fuse_flush` returns the write-back's error before it sends `FLUSH`. The mount then releases the lock only at the handle's `RELEASE`.
 
-**Fix.** None was built. The mount could answer a failed write-back with success, and report it only through its handles. That changes how every
-failed store reaches its program, and there was no time to review it.
+**Fix.** The kernel [gets no failure of a write-back](fsync_hides_failure_after_eviction.md), so it always sends `FLUSH`.
 
-**Test.** The expected-failure test `close_after_failed_write_back_keeps_lock`.
+**Test.** `quota::close_that_reports_a_failed_write_back_releases_the_locks`.

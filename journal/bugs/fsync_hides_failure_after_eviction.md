@@ -1,4 +1,4 @@
-# `fsync` hides a failed write-back after the kernel has evicted the inode (open)
+# `fsync` hides a failed write-back after the kernel has evicted the inode
 
 **Found by.** An independent tester (a model).
 
@@ -7,7 +7,9 @@ evicted its inode. `open`, `fsync` and `close` then succeeded, and the file had 
 
 **Cause (from the source).** The failure is recorded only on the mapping's handle, whose `RELEASE` has no result, and in the kernel's inode.
 
-**Fix.** Not attempted, for lack of time. The release of a handle with an unreported failure could call `record_deferred_failure`.
-But the mount does not learn when the kernel has reported a failure, so a later `fsync` would repeat it.
+**Fix.** The kernel gets a success for every write-back. The mount records each failure on the file's `O_RDWR` handles, and in a record of its own that outlives the inode
+and the worker. The first handle that reports the failure removes that record. An unmount still ends it, as on a local file system.
 
-**Test.** The expected-failure test `fsync_hides_failure_after_eviction`.
+**Cost.** `sync_file_range` and `syncfs` no longer report such a failure.
+
+**Test.** `quota::fsync_reports_a_failed_write_back_after_the_kernel_has_evicted_the_inode`.

@@ -1,4 +1,4 @@
-# A lease that is lost in a metadata outage blocks page reads (open)
+# A lease that is lost in a metadata outage blocks page reads
 
 **Found by.** An independent tester (a model).
 
@@ -6,6 +6,7 @@
 
 **Cause (from the source).** The lost lease inflates the size, and only a refresh lowers it. `refresh_attributes` needs the metadata service, unlike `query_size`.
 
-**Fix.** Not attempted, for lack of time.
+**Fix.** The refresh takes the size from the objects, and the other attributes from the latest reply. With only that, `sendfile` still waited: its open had
+left the inode without attributes, while Python's `mmap` calls `fstat`. So the table of closed files keeps them.
 
-**Test.** The expected-failure test `lost_lease_blocks_pages_in_metadata_outage`.
+**Test.** `lost_lease::page_reads_continue_after_a_lost_lease_without_a_metadata_majority`.

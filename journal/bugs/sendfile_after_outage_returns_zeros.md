@@ -1,4 +1,4 @@
-# `sendfile` returns zeros past the end just after an outage (open)
+# `sendfile` returns zeros past the end just after an outage
 
 **Found by.** An independent tester (a model).
 
@@ -11,4 +11,6 @@ and a short page read waits only for a size that is inflated, unknown or deferre
 **Failed attempts.** With short reads waiting for the first update after a lost lease, 15 of 16 files were still wrong. Waiting after the append as well made the reproducer pass,
 but [had to be reverted](sendfile_after_racing_truncate_returns_zeros.md). A bounded wait passed it too, but stalled other calls, and was not merged.
 
-**Test.** The expected-failure test `sendfile_after_outage_returns_zeros`.
+**Fix.** A lost lease [inflates the size beside an appender too](../inflated-size.md), so the short read waits for the refresh. The reproducer then had 0 of 16 wrong files.
+
+**Test.** `lost_lease::first_asynchronous_read_of_an_appended_file_waits_for_the_lease`, and those of [the racing truncate](sendfile_after_racing_truncate_returns_zeros.md).

@@ -1,4 +1,4 @@
-# `sendfile` returns zeros past the end after an extension has raced with a truncate (open)
+# `sendfile` returns zeros past the end after an extension has raced with a truncate
 
 **Found by.** An independent tester (a model).
 
@@ -23,4 +23,20 @@ so the change was not merged. Probably `begin_growth` and `complete_change` wait
 With the second attempt, 632 of 3,159 did. Each ran once, without a control on a local file system. By the source, a short read that precedes the recall's update
 is answered at the old size, because `record_end_of_file` does not mark that size as too large. The kernel can also zero a page that is already in the pipe.
 
-**Test.** The expected-failure test `sendfile_after_racing_truncate_returns_zeros`.
+**Fix.** A short read that ends before a size which the file has had proves a truncate. It marks the kernel's size as unknown, as a lost lease does, and every step of an
+update already gives way to that state. An extension drops the last page after it is recorded. Where the read cannot wait, `sendfile` gets `EINVAL`.
+
+The first version was still wrong in 2 to 4 of 320 rounds beside a second `sendfile` thread, on overloaded CPUs. These were closed one after another:
+
+| Gap | Found by |
+|---|---|
+| The extension did not wait for its invalidation while the size was unknown | Reading |
+| A reply within the known size can undo a refresh too, and was not recorded | Reading |
+| A detached raise could run after the next refresh | Reading |
+| The test kernel seems to wait for the old last page before a write raises the size. The refresh overtook that reply after 0.1 s, and released the read. | A trace |
+
+With the first three, 1 of 1,280 rounds was wrong, and with all four none. The reproducer had no difference in 390 rounds.
+
+**What remains.** By the source, if a page fault has filled the last page during such a cycle, a `sendfile` before the next refresh can copy its zeros.
+
+**Test.** `page_reads::sendfile_returns_no_zeros_after_a_truncate_has_overtaken_an_extension`, `page_reads::sendfile_returns_no_zeros_beside_appends_and_remote_truncates`.

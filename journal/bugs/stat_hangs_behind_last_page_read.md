@@ -11,6 +11,7 @@ the same page.
 
 **Fix.** A refresh with the size that the kernel already has makes it touch no page, so it omits both the fetch and the invalidation.
 
-**What remains.** A refresh that changes the size still waits for that read (`stat_after_truncate_waits_for_page_read`).
+**Second fix.** A refresh that changes the size still waits for that read. But the lease has ended by then, so the kernel has no pages and an inflated size,
+which contradicts no reply. `stat` then returns without the refresh.
 
-**Test.** `page_reads::stat_returns_while_a_page_read_waits_for_the_tier`.
+**Test.** `page_reads::stat_returns_while_a_page_read_waits_for_the_tier`, `page_reads::stat_after_a_truncate_returns_while_a_page_read_waits_for_the_tier`.

@@ -1,6 +1,5 @@
 """Mounts with options, and unprivileged processes."""
 
-import contextlib
 import ctypes
 import mmap
 import multiprocessing
@@ -12,7 +11,6 @@ import traceback
 from mount_support import BINARY_PATH
 
 USER_ID = 1000
-FILTERED_GROUP_ID = 4000
 PROCESSES = multiprocessing.get_context("fork")
 
 
@@ -36,25 +34,6 @@ def start_mount(cluster, name, options="rw", launcher=()):
         )
     wait_until(lambda: os.path.ismount(mount_point))
     return mount_point, process.pid
-
-
-def start_filtered_mount(cluster):
-    """Start a mount whose sockets have FILTERED_GROUP_ID, and return its mount point."""
-    os.setgid(FILTERED_GROUP_ID)
-    mount_point = start_mount(cluster, "filtered")[0]
-    os.setgid(0)
-    return mount_point
-
-
-@contextlib.contextmanager
-def drop_mount_packets():
-    """Drop the packets that the mount of `start_filtered_mount` sends."""
-    chain = f"chain output {{ type filter hook output priority 0; meta skgid {FILTERED_GROUP_ID} drop; }}"
-    subprocess.run(["nft", f"table inet outage {{ {chain}; }}"], check=True)
-    try:
-        yield
-    finally:
-        subprocess.run(["nft", "delete table inet outage"], check=True)
 
 
 def map_file(descriptor, length):

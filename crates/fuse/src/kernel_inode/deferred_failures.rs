@@ -1,4 +1,4 @@
-//! Failures of deferred write-backs that no call has reported yet.
+//! Failures of write-backs that no call has reported yet.
 //!
 //! The kernel has taken those pages for stored, and the handles of their mappings may be gone. So the next `fsync` of the
 //! file on this mount reports the loss, through any handle.
@@ -34,7 +34,7 @@ impl KernelInode {
     /// Must precede the removal of the deferred pages.
     pub(super) fn record_deferred_failure(&self, errno: Errno) {
         FAILURES.lock().entry(self.file).or_insert_with(|| {
-            tracing::warn!(file = %self.file, errno = errno.code(), "a deferred write-back has failed, so its stores are lost");
+            tracing::warn!(file = %self.file, errno = errno.code(), "a write-back has failed, so its stores are lost");
             self.context.store.insert(&DeferredFailure { file: self.file })
         });
     }

@@ -75,6 +75,12 @@ impl KernelInode {
         true
     }
 
+    pub(super) async fn wait_for_cached_size(self: &Arc<Self>, size: u64) {
+        while self.has_cached_size_below(size).await {
+            tokio::time::sleep(SIZE_POLL_INTERVAL).await;
+        }
+    }
+
     async fn has_cached_size_below(self: &Arc<Self>, size: u64) -> bool {
         self.query_cached_size().await.is_some_and(|cached_size| cached_size < size)
     }

@@ -33,7 +33,7 @@ pub(super) struct LastPage {
 
 impl KernelInode {
     /// Precedes a refresh to `size`. Slow data delays that refresh only if a read could block it.
-    pub(super) async fn fetch_last_page(&self, size: u64) -> Option<Arc<LastPage>> {
+    pub(super) async fn fetch_last_page(self: &Arc<Self>, size: u64) -> Option<Arc<LastPage>> {
         if self.state.lock().has_applied_size(size) {
             return None;
         }
@@ -61,8 +61,11 @@ impl KernelInode {
         loop {
             let result = timeout(PARK_TIMEOUT, &mut fetch).await;
             if result.is_ok() || !has_locked_page() {
+                self.state.lock().blocked_refresh_size = None;
                 return result.ok().flatten();
             }
+            let is_covered = self.query_cached_size().await >= Some(size);
+            self.change_state(|state| state.blocked_refresh_size = is_covered.then_some(size));
         }
     }
 

@@ -105,7 +105,7 @@ pub(crate) struct KernelInode {
 }
 
 impl KernelInode {
-    fn new(file: FileId, context: Arc<Context>, state: CacheState) -> Self {
+    fn new(file: FileId, context: Arc<Context>, state: CacheState, attributes: Option<Attributes>) -> Self {
         Self {
             file,
             context,
@@ -118,7 +118,7 @@ impl KernelInode {
             has_update_task: AtomicBool::new(false),
             has_lock_call: AtomicBool::new(false),
             failures: Mutex::new((0, Errno::EIO)),
-            attributes: Mutex::default(),
+            attributes: Mutex::new(attributes),
             creator: Mutex::default(),
             privileges: Mutex::default(),
             has_had_locks: AtomicBool::new(false),
@@ -216,12 +216,8 @@ impl KernelInode {
 
     /// Records attributes that the mount has changed without a reply that carries them.
     pub(crate) fn record_attributes(self: &Arc<Self>, attributes: &Attributes) {
+        *self.attributes.lock() = Some(attributes.clone());
         self.change_state(|state| state.prepare_reply(attributes.size, attributes.into()));
-    }
-
-    /// Records a read that the kernel would have answered itself at or past its size.
-    pub(crate) fn record_asynchronous_read(&self) {
-        self.state.lock().record_asynchronous_read();
     }
 
     /// Records any request of a thread, whose previous call has therefore returned.
@@ -245,7 +241,9 @@ impl KernelInode {
                 let refresh = self.wait_until(|state| !state.needs_refresh() || !state.has_handles());
                 tokio::time::timeout(LOCK_TIMEOUT, refresh).await.unwrap_or(Ok(()))?;
             }
-            ReplyCondition::Update(version) => self.wait_for_version(version).await?,
+            ReplyCondition::Update(version) => {
+                self.wait_until(|state| state.can_report_size(attributes.size, version)).await?
+            }
         }
         // It fails only if the kernel has no such inode, and so nothing to keep.
         _ = self.context.connection.displace_replies(self.file);
@@ -305,9 +303,9 @@ impl KernelInode {
     }
 
     pub(crate) fn begin_write(self: &Arc<Self>, writer: Writer, range: Range<u64>) -> PendingWrite<'_> {
-        let offset = range.start;
+        let Range { start: offset, end } = range;
         let (id, position) = self.change_state(|state| state.begin_write(writer, range));
-        PendingWrite { inode: self, id, is_stored: false, offset, position }
+        PendingWrite { inode: self, id, is_stored: false, offset, end, position }
     }
 
     /// Returns whether the kernel may have taken the `size` of a truncate from its cache.
@@ -404,13 +402,14 @@ impl LockedRequest {
     pub(crate) async fn complete_change(&self, range: Range<u64>, extends: bool) {
         let end = if extends { range.end } else { 0 };
         self.inode.prepare_extension(end).await;
-        self.inode
-            .run_after_truncations(end, |state| {
-                state.record_allocation(end, self.start_version, Instant::now())
-            })
-            .await;
-        // No update of the size ends before this request. After the reply, the kernel drops or zeroes `range` itself.
-        self.inode.run_unless_size_is_unknown(self.inode.invalidate_pages(range)).await;
+        let record_allocation = |state: &mut CacheState| {
+            let exposed_range = state.find_exposed_range(end);
+            state.record_allocation(end, self.start_version, Instant::now());
+            exposed_range
+        };
+        let exposed_range = self.inode.run_after_truncations(end, record_allocation).await;
+        let range = exposed_range.map_or(range.start, |exposed| exposed.start.min(range.start))..range.end;
+        self.inode.invalidate_pages(range).await;
     }
 
     /// Records a change after which the kernel's size is unknown.
@@ -430,7 +429,9 @@ pub(crate) struct PendingWrite<'a> {
     inode: &'a Arc<KernelInode>,
     id: u64,
     is_stored: bool,
+    /// The kernel's offsets, which differ from the file's for an append beside another mount's change.
     offset: u64,
+    end: u64,
     pub(crate) position: WritePosition,
 }
 
@@ -493,7 +494,12 @@ impl PendingWrite<'_> {
             tracing::warn!(file = %inode.file, size, "cannot raise the kernel's size: {error}");
         }
         self.is_stored = true;
-        let version = inode.change_state(|state| state.record_stored_write(id, range.end, Instant::now()));
+        let (exposed_range, version) = inode.change_state(|state| {
+            (state.find_exposed_range(self.end), state.record_stored_write(id, range.end, Instant::now()))
+        });
+        if let Some(exposed_range) = exposed_range {
+            inode.invalidate_written_pages(exposed_range).await;
+        }
         if let Some(version) = version {
             // The data is stored, and the update is repeated.
             _ = inode.wait_for_version(version).await;

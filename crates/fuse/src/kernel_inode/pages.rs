@@ -10,6 +10,7 @@ use stripefs_layout::intersect_ranges;
 use super::last_page::LastPage;
 use super::page_copies::PageCopies;
 use super::page_recovery::PersistentPageState;
+use super::parking::check_short_read;
 use super::write_backs::WriteBacks;
 use super::{KernelInode, Result};
 use crate::convert::to_errno;
@@ -206,11 +207,12 @@ impl KernelInode {
         let (offset, length) = (range.start, (range.end - range.start) as usize);
         let lease = self.lease.get().ok_or(fuser::Errno::EBADF)?;
         self.wait_for_deferred_pages(range.clone()).await;
-        let (mut last_check, mut has_waited) = (None, false);
+        let (mut last_check, mut last_excess, mut cached_size, mut has_waited) = (None, None, None, false);
         loop {
             self.wait_for_growth(&range).await;
             let level = self.pages.lock().get_lease_level();
-            let loss_count = file.get_page_loss_count();
+            let (loss_count, max_size) = (file.get_page_loss_count(), self.state.lock().get_max_size());
+            let extension_end = self.state.lock().get_overtaken_extension_end();
             let data = lease.read_pages(file, level, offset, length).await.map_err(to_errno)?;
             // The lease can end during that wait, so the data is fetched again.
             if level == PageLeaseLevel::WritablePages && !has_waited {
@@ -219,18 +221,36 @@ impl KernelInode {
                     continue;
                 }
             }
+            let end = offset + data.len() as u64;
             let (is_too_large, excess_count) = self.change_state(|state| {
                 if data.len() == length {
                     return (state.may_be_inflated(), state.get_excess_count());
                 }
-                state.record_end_of_file(offset + data.len() as u64);
+                state.record_end_of_file(end);
+                // Only a truncate makes the file end before a size that it had before the read. A refresh that leaves
+                // that size has confirmed it.
+                let is_beyond_end = |size| end < size;
+                if state.get_max_size().is_some_and(is_beyond_end)
+                    && max_size.is_none_or(is_beyond_end)
+                    && last_excess != Some((end, state.get_excess_count()))
+                {
+                    state.record_excess();
+                    last_excess = Some((end, state.get_excess_count()));
+                }
                 (state.may_be_too_large(), state.get_excess_count())
             });
             let check = (excess_count, data.len() == length);
-            if !is_too_large || last_check.replace(check) == Some(check) {
+            let is_truncated = data.len() < length && Some(end) < cached_size;
+            if !is_too_large || last_check.replace(check) == Some(check) && !is_truncated {
+                // Linux 7.3 waits for the last page before it applies the extension, so this read cannot wait for that.
+                if data.len() < length
+                    && end < extension_end.min(self.state.lock().get_overtaken_extension_end())
+                {
+                    check_short_read(caller, range, data.len()).await?;
+                }
                 return Ok((data, loss_count));
             }
-            self.park_read(caller, range.clone(), data.len()).await?;
+            cached_size = self.park_read(caller, range.clone(), data.len()).await?;
         }
     }
 }

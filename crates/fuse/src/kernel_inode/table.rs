@@ -5,17 +5,18 @@ use std::sync::{Arc, Weak};
 use rustc_hash::FxHashMap;
 use stripefs_client::{Attributes, FileId};
 
-use super::state::{Bounds, CacheState, Permissions};
+use super::state::{Bounds, CacheState};
 use super::{Context, KernelInode};
 
 const CLOSED_FILE_COUNT: usize = 4096;
 
 /// What the kernel has cached for a file without a [`KernelInode`].
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct ClosedFile {
     file: FileId,
     size: Option<Bounds>,
-    permissions: Option<Permissions>,
+    /// Those of the latest reply. With them the mount can call itself while the metadata majority is lost.
+    attributes: Option<Attributes>,
 }
 
 pub(crate) struct InodeTable {
@@ -41,21 +42,17 @@ impl InodeTable {
         let (file, size) = (attributes.file, Bounds::new(attributes.size));
         let slot = self.get_slot(file);
         // The kernel may discard this reply in favour of an earlier one.
-        let size = match slot.filter(|closed| closed.file == file) {
+        let size = match slot.as_ref().filter(|closed| closed.file == file) {
             Some(closed) => closed.size.map(|old_size| old_size.include(size)),
             None => Some(size),
         };
-        *slot = Some(ClosedFile { file, size, permissions: Some(attributes.into()) });
+        *slot = Some(ClosedFile { file, size, attributes: Some(attributes.clone()) });
         self.find_inode(file)
     }
 
     pub(crate) fn record_close(&mut self, inode: &KernelInode) {
-        let state = inode.state.lock();
-        *self.get_slot(inode.file) = Some(ClosedFile {
-            file: inode.file,
-            size: state.get_size(),
-            permissions: state.get_permissions(),
-        });
+        let (size, attributes) = (inode.state.lock().get_size(), inode.attributes.lock().clone());
+        *self.get_slot(inode.file) = Some(ClosedFile { file: inode.file, size, attributes });
     }
 
     pub(crate) fn find_inode(&self, file: FileId) -> Option<Arc<KernelInode>> {
@@ -71,11 +68,10 @@ impl InodeTable {
             self.open_inodes.retain(|_, inode| inode.strong_count() > 0);
             self.open_inodes.reserve(self.open_inodes.len());
         }
-        let state = match self.get_slot(file).filter(|closed| closed.file == file) {
-            Some(closed) => CacheState::new(closed.size, closed.permissions),
-            None => CacheState::new(None, None),
-        };
-        let inode = Arc::new(KernelInode::new(file, context.clone(), state));
+        let closed = self.get_slot(file).clone().filter(|closed| closed.file == file);
+        let (size, attributes) = closed.map_or((None, None), |closed| (closed.size, closed.attributes));
+        let state = CacheState::new(size, attributes.as_ref().map(Into::into));
+        let inode = Arc::new(KernelInode::new(file, context.clone(), state, attributes));
         self.open_inodes.insert(file, Arc::downgrade(&inode));
         inode
     }

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 
 use super::connection::{Connection, OwnCall};
 use super::last_page::LastPage;
-use super::state::{CacheState, INFLATED_SIZE, LOCK_TIMEOUT, Step};
+use super::state::{CacheState, INFLATED_SIZE, LOCK_TIMEOUT, PARK_TIMEOUT, Step};
 use super::{KernelInode, Result, Version};
 use crate::convert::to_errno;
 use crate::task::start_task;
@@ -93,20 +93,25 @@ impl KernelInode {
     async fn query_size(&self) -> Result<()> {
         let lease = self.lease.get().ok_or(Errno::EBADF)?;
         lease.acquire(PageLeaseLevel::Size).await.map_err(|error| self.convert_error(error))?;
-        self.state.lock().record_lease();
+        self.state.lock().record_lease(Instant::now());
         // The lease often knows the size without a request, but it lacks running changes that `stat` may have seen.
         let is_first_update = self.state.lock().is_first_update();
         let size = if is_first_update {
             lease.get_size().await.map_err(|error| self.convert_error(error))?
         } else {
-            tokio::select! {
-                biased;
-                attributes = self.query_attributes() => attributes?.size,
-                Some(size) = Box::pin(self.context.client.query_size_in_outage(self.file)) => size,
-            }
+            self.query_file_size().await?.0
         };
         self.state.lock().record_query(size, Instant::now());
         Ok(())
+    }
+
+    /// Returns the size, and all attributes unless the metadata majority is lost.
+    pub(super) async fn query_file_size(&self) -> Result<(u64, Option<Attributes>)> {
+        tokio::select! {
+            biased;
+            attributes = self.query_attributes() => attributes.map(|attributes| (attributes.size, Some(attributes))),
+            Some(size) = Box::pin(self.context.client.query_size_in_outage(self.file)) => Ok((size, None)),
+        }
     }
 
     /// Returns `None` if the size becomes unknown before `notification` ends. A page read then waits for the next
@@ -158,8 +163,16 @@ impl KernelInode {
         let Some(result) =
             self.run_unless_size_is_unknown(growth.run_raise(size, &mut notification)).await.flatten()
         else {
+            // Its thread may not have started yet, and would then undo the next update.
+            let has_ended = tokio::select! {
+                biased;
+                _ = &mut notification => true,
+                _ = timeout(PARK_TIMEOUT, self.wait_for_cached_size(size)) => false,
+            };
             self.state.lock().record_raise(size, Instant::now());
-            self.detach_raise(size, notification);
+            if !has_ended {
+                self.detach_raise(size, notification);
+            }
             return Ok(());
         };
         match result {
@@ -190,7 +203,11 @@ impl KernelInode {
     }
 
     async fn refresh_attributes(self: &Arc<Self>) -> Result<()> {
-        let attributes = self.query_attributes().await?;
+        let attributes = match self.query_file_size().await? {
+            (_, Some(attributes)) => attributes,
+            // The others are those of the latest reply. The kernel still requests them before each permission check.
+            (size, None) => Attributes { size, ..self.build_passive_call().await?.attributes },
+        };
         if self.wait_for_truncations(attributes.size).await {
             let last_page = Box::pin(self.fetch_last_page(attributes.size)).await;
             return self.apply_attributes(attributes, last_page).await;

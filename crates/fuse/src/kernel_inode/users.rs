@@ -1,10 +1,11 @@
 //! Decides from a file's users whether the kernel has its true size or an inflated one.
 //!
 //! The kernel serializes the writes that end past its size, and keeping that size true makes each extending write
-//! wait for every other mount that has the file open. So a file that concurrent writers extend gets an inflated size,
-//! for as long as nobody on this mount reads, maps or appends to it through a descriptor that would show the size.
+//! wait for every other mount that has the file open. So the size is inflated if concurrent writers extend the file, or
+//! if this mount is slow to learn its size. Only an append's position and the zeros in a cached last page need the true one.
 
 use std::ops::Range;
+use std::time::Instant;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum HandleUse {
@@ -38,9 +39,12 @@ pub(super) struct Users {
     /// The same for the latest extending write. A writer that has waited for the inode lock is no longer at the end.
     last_extension: Option<(Writer, u64)>,
     pub(super) has_concurrent_writers: bool,
+    /// A recall has arrived during a write. That write can cause it too, so it inflates no size that a reader sees.
+    pub(super) has_recall_during_write: bool,
     /// The kernel has read pages. It does not report when it has dropped the last one.
     pub(super) has_pages: bool,
-    pub(super) has_asynchronous_reads: bool,
+    /// Until then the mount takes no lease for the size alone, because its queries have delayed other mounts' changes.
+    pub(super) lease_backoff_deadline: Option<Instant>,
     /// A write has appended, although its descriptor was opened without `O_APPEND`.
     pub(super) has_appended: bool,
 }
@@ -69,7 +73,8 @@ impl Users {
         if !self.has_handles() {
             *self = Self::default();
         } else if usage == HandleUse::Write && self.writer_count <= 1 {
-            (self.has_concurrent_writers, self.last_write, self.last_extension) = (false, None, None);
+            (self.has_concurrent_writers, self.has_recall_during_write) = (false, false);
+            (self.last_write, self.last_extension) = (None, None);
         }
     }
 
@@ -93,7 +98,7 @@ impl Users {
         self.reader_count > 0
     }
 
-    pub(super) fn has_appenders(&self) -> bool {
+    fn has_appenders(&self) -> bool {
         self.appender_count > 0 || self.has_appended
     }
 
@@ -106,10 +111,10 @@ impl Users {
     }
 
     pub(super) fn permit_inflation(&self) -> bool {
-        self.has_concurrent_writers
-            && self.reader_count + self.appender_count == 0
+        let has_remote_writers = self.has_recall_during_write && !self.has_readers();
+        (self.has_concurrent_writers || has_remote_writers || self.lease_backoff_deadline.is_some())
             && !self.has_pages
-            && !self.has_appended
+            && !self.has_appenders()
     }
 }
 
@@ -130,10 +135,10 @@ mod tests {
     fn opens_by_two_threads_inflate_until_one_closes() {
         assert!(!open_for_writing(&[1]).permit_inflation() && !open_for_writing(&[1, 1]).permit_inflation());
         let mut users = open_for_writing(&[1, 2]);
-        for usage in [HandleUse::Read, HandleUse::Append] {
+        for (usage, expected) in [(HandleUse::Read, true), (HandleUse::Append, false)] {
             assert!(users.permit_inflation());
             users.add_handle(usage);
-            assert!(!users.permit_inflation());
+            assert_eq!(users.permit_inflation(), expected);
             users.remove_handle(usage);
         }
         users.remove_handle(HandleUse::Write);

@@ -2,6 +2,9 @@
 //!
 //! The kernel does not tell which handle has dirtied a page. So a write-back is refused if any handle that can map the
 //! file has lost its locks, and its failure is reported to all of them.
+//!
+//! The kernel gets no such failure. It would forget it with the inode, and a `close` that reported it would send no
+//! `FLUSH`, and so release no lock.
 
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
@@ -93,7 +96,7 @@ fn choose_handle(handles: &[Arc<OpenFile>]) -> Option<&Arc<OpenFile>> {
 
 impl KernelInode {
     /// Answers a write-back. The reply must not wait for other mounts, which may be waiting for these pages.
-    pub(crate) async fn write_back_pages(self: &Arc<Self>, offset: u64, data: Bytes) -> Result<()> {
+    pub(crate) async fn write_back_pages(self: &Arc<Self>, offset: u64, data: Bytes) {
         let range = offset..offset.saturating_add(data.len() as u64);
         let (data, arrival_time) = (self.restore_zeroed_bytes(offset, data), Instant::now());
         self.update_last_page(&range, &data);
@@ -102,7 +105,7 @@ impl KernelInode {
             let is_serial = self.pages.lock().write_backs.continues_invalidation(offset);
             let must_defer = self.is_unleased(&range) || is_serial && !*CAN_SYNC_PAGES;
             if must_defer && self.defer_page(range.clone(), &data) {
-                return Ok(());
+                return;
             }
             if is_serial
                 && *CAN_SYNC_PAGES
@@ -122,16 +125,12 @@ impl KernelInode {
             inode.store_pages(offset, pages, arrival_time).await
         }
         .boxed();
-        let result = tokio::select! {
+        tokio::select! {
             biased;
-            result = &mut store => result,
-            () = self.wait_for_blocked_sweep(&range) => {
-                self.defer_running_store(range, &data, store);
-                Ok(())
-            }
-        };
+            () = &mut store => {}
+            () = self.wait_for_blocked_sweep(&range) => self.defer_running_store(range, &data, store),
+        }
         self.pages.lock().write_backs.last_single_page = is_single_page.then(|| (offset, Instant::now()));
-        result
     }
 
     /// Makes the kernel send the dirty pages after `offset` at once, so that an invalidation finds them clean.
@@ -168,12 +167,7 @@ impl KernelInode {
     }
 
     /// Lets a write-back have its reply while `store` continues. Until then its pages stay readable, without a lease.
-    fn defer_running_store(
-        self: &Arc<Self>,
-        range: Range<u64>,
-        data: &Bytes,
-        store: BoxFuture<'static, Result<()>>,
-    ) {
+    fn defer_running_store(self: &Arc<Self>, range: Range<u64>, data: &Bytes, store: BoxFuture<'static, ()>) {
         let page_size = rustix::param::page_size();
         for (offset, page) in range.clone().step_by(page_size).zip(data.chunks(page_size)) {
             let record = self.context.store.insert(&DeferredPage {
@@ -184,13 +178,10 @@ impl KernelInode {
             self.pages.lock().write_backs.deferred_pages.insert_page(offset, record, false);
         }
         let inode = self.clone();
-        tokio::spawn(async move { inode.remove_deferred_pages(range, store.await) });
+        tokio::spawn(store.map(move |()| inode.remove_deferred_pages(range)));
     }
 
-    fn remove_deferred_pages(&self, range: Range<u64>, result: Result<()>) {
-        if let Err(errno) = result {
-            self.record_deferred_failure(errno);
-        }
+    fn remove_deferred_pages(&self, range: Range<u64>) {
         self.pages.lock().write_backs.deferred_pages.remove_pages(range);
         self.state_change.notify_waiters();
     }
@@ -235,15 +226,15 @@ impl KernelInode {
                 let range = offset..offset + data.len() as u64;
                 let arrival_time =
                     inode.pages.lock().write_backs.deferred_pages.get_last_arrival_time(&range);
-                inode
-                    .remove_deferred_pages(range, inode.store_pages(offset, data.into(), arrival_time).await);
+                inode.store_pages(offset, data.into(), arrival_time).await;
+                inode.remove_deferred_pages(range);
             };
             let round = stream::iter(batches).for_each_concurrent(MAX_CONCURRENT_BATCH_COUNT, store_batch);
             client.open_journal(call_id, false).record_call(round).boxed().await;
         }
     }
 
-    async fn store_pages(self: &Arc<Self>, offset: u64, data: Bytes, arrival_time: Instant) -> Result<()> {
+    async fn store_pages(self: &Arc<Self>, offset: u64, data: Bytes, arrival_time: Instant) {
         let range = offset..offset.saturating_add(data.len() as u64);
         {
             let mut pages = self.pages.lock();
@@ -266,16 +257,16 @@ impl KernelInode {
         let mut pages = self.pages.lock();
         pages.write_backs.running_count -= 1;
         let Err(error) = result else {
-            pages.copies.record_write_back(&self.context.store, range, &data);
-            return Ok(());
+            return pages.copies.record_write_back(&self.context.store, range, &data);
         };
         let handles = pages.list_mappable_handles();
         drop(pages);
+        // The first handle that reports the failure removes this record.
+        self.record_deferred_failure(to_errno(error.clone()));
         handles.iter().for_each(|handle| handle.file.record_failed_write_back(error.clone()));
         // The kernel keeps the pages as if they were stored.
         let inode = self.clone();
         tokio::spawn(async move { inode.invalidate_pages(range).await });
-        Err(to_errno(error))
     }
 
     async fn store_changes(
@@ -349,7 +340,7 @@ impl KernelInode {
         let call = self.build_passive_call().await.ok()?;
         let _guard = self.own_sync_lock.read().await;
         let result = self.context.connection.sync_pages(call).await.ok()?;
-        // The kernel now counts the error as reported, and hides it from descriptors that are opened later.
+        // A write-back was aborted with its worker. The kernel now counts that error as reported, and hides it from descriptors that are opened later.
         result.map_err(|error| self.record_deferred_failure(error.into())).ok()
     }
 

@@ -73,7 +73,8 @@ impl FileSystem {
         let open_file = self.files.get(handle)?;
         let OpenFile { file, inode, .. } = &*open_file;
         if flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            return Box::pin(inode.write_back_pages(offset, data)).await;
+            Box::pin(inode.write_back_pages(offset, data)).await;
+            return Ok(());
         }
         let length = data.len() as u64;
         let write = inode.begin_write(caller.to_writer(handle), offset..offset.saturating_add(length));

@@ -148,9 +148,6 @@ impl OpenFile {
             None => return OffsetSource::UninspectableCaller,
         };
         self.transfers.0.lock().has_asynchronous_requests |= is_ring_call;
-        if transfer.direction == Direction::Read {
-            self.inode.record_asynchronous_read();
-        }
         if let Some(rings) = rings {
             let is_from_ring = |entry: &RingEntry| {
                 let needs_worker = || {

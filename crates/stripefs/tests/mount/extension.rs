@@ -45,6 +45,7 @@ fn extending_writes_reach_the_mount_in_parallel() {
     let files = ["parallel", "serial"].map(|name| Arc::new(open_file(&cluster.get_path(0, name))));
     // An append handle disables the inflation, which shows that this test detects serialized writers.
     let _appender = open_for_appending(&cluster.get_path(0, "serial"));
+    let _reader = File::open(cluster.get_path(0, "parallel")).unwrap();
     files.iter().for_each(|file| write_from_two_threads(file));
     wait_until("the size is inflated", || is_inflated(&files[0]));
 
@@ -90,14 +91,20 @@ fn first_writes_after_a_barrier_reach_the_mount_in_parallel() {
 }
 
 #[test]
-fn reader_ends_the_inflation_until_it_closes() {
+fn appender_ends_the_inflation_until_it_closes_and_a_reader_does_not() {
     let directory = SharedDirectory::create();
     let file = create_inflated_file(&directory, "file");
     let reader = File::open(directory.get_path(0, "file")).unwrap();
+    assert!(is_inflated(&reader));
+    assert_eq!(
+        (reader.metadata().unwrap().len(), read_content(&reader)),
+        (CONTENT.len() as u64, CONTENT.into())
+    );
+    let appender = open_for_appending(&directory.get_path(0, "file"));
     assert_eq!(get_cached_size(&reader), CONTENT.len() as u64);
     open_file(&directory.get_path(1, "file")).write_all_at(b"x", 99).unwrap();
     assert_eq!(get_cached_size(&reader), 100);
-    drop(reader);
+    drop(appender);
     wait_until("the size is inflated again", || is_inflated(&file));
 }
 

@@ -153,8 +153,8 @@ fn asynchronous_write_extends_a_file_that_is_truncated_meanwhile() {
     let directory = SharedDirectory::create();
     let files = directory.open_on_both_mounts("file");
     let writer = open_with_flags(&directory.get_path(0, "file"), libc::O_RDWR | libc::O_DIRECT);
-    // A reader keeps the size from being inflated.
-    let _reader = File::open(directory.get_path(0, "file")).unwrap();
+    // An appender keeps the size from being inflated.
+    let _appender = open_for_appending(&directory.get_path(0, "file"));
     for round in 0..100 {
         files[0].set_len(4096).unwrap();
         thread::scope(|scope| {

@@ -1,13 +1,17 @@
 //! The kernel shows no old end of file after the loss of a page lease.
 
 use std::fs::File;
+use std::io::{Seek, Write};
 use std::os::unix::fs::FileExt;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use rustix::fs::{FallocateFlags, SeekFrom};
+use stripefs_local::NodeKind;
 
 use crate::support::*;
 use crate::system_calls::*;
+use crate::threads::spawn_blocked_thread;
 use crate::workers::run_with_cluster;
 
 #[test]
@@ -44,5 +48,44 @@ fn lost_lease_inflates_the_size_beside_calls_that_hold_the_inode_lock() {
             assert!([100, size as u64].contains(&reported_size), "st_size is {reported_size}, not {size}");
             assert_eq!(read_with_sendfile(file, 0, 1000).len(), size);
         }
+    });
+}
+
+#[test]
+fn first_asynchronous_read_of_an_appended_file_waits_for_the_lease() {
+    run_with_cluster("defaults", |cluster| {
+        let writer = cluster.open_file(1, "file");
+        writer.write_all_at(b"old", 0).unwrap();
+        let file = open_with_flags(&cluster.get_path(0, "file"), libc::O_RDWR | libc::O_APPEND);
+        let pause = pause_storage_servers(cluster);
+        wait_until("the size is inflated", || is_inflated(&file));
+        let reader =
+            spawn_blocked_thread(libc::SYS_io_getevents, move || (read_asynchronously(&file, 3..6), file));
+        drop(pause);
+        let (data, mut file) = reader.handle.join().unwrap();
+        assert_eq!(data, b"");
+        wait_until("the size is true", || get_cached_size(&file) == 3);
+        file.write_all(b"new").unwrap();
+        assert_eq!(file.stream_position().unwrap(), 6);
+    });
+}
+
+#[test]
+fn page_reads_continue_after_a_lost_lease_without_a_metadata_majority() {
+    run_with_cluster("defaults", |cluster| {
+        let [file, _writer] = crate::mappings::create_file(cluster, 100);
+        assert_eq!(read_with_sendfile(&file, 0, 1000), [1; 100]);
+        let replicas = cluster.list_nodes(NodeKind::Metadata).unwrap();
+        replicas.iter().for_each(|node| cluster.pause_node(*node).unwrap());
+        let pause = pause_storage_servers(cluster);
+        wait_until("the size is inflated", || is_inflated(&file));
+        drop(pause);
+        let reader = std::thread::spawn(move || read_with_sendfile(&file, 0, 1000));
+        let result = std::panic::catch_unwind(AssertUnwindSafe(|| {
+            wait_until("sendfile returns", || reader.is_finished())
+        }));
+        replicas.iter().for_each(|node| cluster.resume_node(*node).unwrap());
+        result.unwrap();
+        assert_eq!(reader.join().unwrap(), [1; 100]);
     });
 }

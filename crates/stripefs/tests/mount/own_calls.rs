@@ -31,8 +31,8 @@ fn kernel_follows_the_size_and_the_mode_of_a_file_that_root_does_not_own() {
     run_with_cluster("defaults", |cluster| {
         let [local, remote] = [0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
         assert_ne!(local.metadata().unwrap().uid(), 0);
-        // A reader prevents the inflation of the size.
-        let _reader = File::open(cluster.get_path(0, "file")).unwrap();
+        // An appender prevents the inflation of the size.
+        let _appender = open_for_appending(&cluster.get_path(0, "file"));
         local.write_all_at(&[1; 1000], 0).unwrap();
         remote.set_len(10).unwrap();
         wait_until("the kernel has the lower size", || get_cached_size(&local) == 10);

@@ -1,7 +1,7 @@
 //! Reads of a file's last page, which wait for the kernel's size while other calls wait for that page.
 
 use std::fs::{File, Permissions};
-use std::io::IoSlice;
+use std::io::{IoSlice, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::thread;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use rustix::io::{ReadWriteFlags, pwritev2};
 use stripefs_protocol::timing::PAGE_LEASE_DURATION;
 
 use crate::fixture::CommandRunner;
+use crate::mappings::run_beside;
 use crate::support::*;
 use crate::system_calls::*;
 
@@ -139,6 +140,16 @@ fn attribute_changes_do_not_restore_a_file_with_an_open_page_reader() {
 
 #[test]
 fn stat_returns_while_a_page_read_waits_for_the_tier() {
+    check_stat_beside_blocked_page_read(4);
+}
+
+#[test]
+fn stat_after_a_truncate_returns_while_a_page_read_waits_for_the_tier() {
+    check_stat_beside_blocked_page_read(2);
+}
+
+/// Another mount changes the mode of a file of 4 bytes, or else truncates it to `size`.
+fn check_stat_beside_blocked_page_read(size: usize) {
     let cluster = start_cluster(2);
     let [remote_path, path] = [0, 1].map(|mount_index| cluster.get_path(mount_index, "file"));
     std::fs::write(&remote_path, b"data").unwrap();
@@ -150,9 +161,82 @@ fn stat_returns_while_a_page_read_waits_for_the_tier() {
     wait_until("the page read has started the restore", || {
         cluster.query_json("archive-state stripefs:/file")["residency"] != "released"
     });
-    std::fs::set_permissions(&remote_path, Permissions::from_mode(0o640)).unwrap();
-    let stat = thread::spawn(move || std::fs::metadata(path).unwrap().permissions().mode() & 0o777);
+    match size {
+        4 => std::fs::set_permissions(&remote_path, Permissions::from_mode(0o640)).unwrap(),
+        _ => File::options().write(true).open(&remote_path).unwrap().set_len(size as u64).unwrap(),
+    }
+    let get_status =
+        |path| std::fs::metadata(path).map(|status| (status.permissions(), status.len())).unwrap();
+    let (expected, stat) = (get_status(remote_path), thread::spawn(move || get_status(path)));
     wait_until("stat has returned", || stat.is_finished());
     std::fs::rename(hidden_directory, cluster.get_tier_directory()).unwrap();
-    assert_eq!((stat.join().unwrap(), reader.join().unwrap()), (0o640, b"data".to_vec()));
+    assert_eq!((stat.join().unwrap(), reader.join().unwrap()), (expected, b"data"[..size].to_vec()));
+}
+
+/// Returns what `sendfile` copies up to the end of the file, or `None` after `EINVAL`, with which the mount refuses to end a file early.
+fn try_sendfile(file: &File) -> Option<Vec<u8>> {
+    let (copy, mut offset) = (tempfile::tempfile().unwrap(), 0);
+    loop {
+        match rustix::fs::sendfile(&copy, file, Some(&mut offset), MIB) {
+            Err(rustix::io::Errno::INVAL) => return None,
+            Ok(0) => return Some(read_content(&copy)),
+            result => _ = result.unwrap(),
+        }
+    }
+}
+
+/// The reply to the extension raises the kernel's size, also if the truncate was recalled before it.
+#[test]
+fn sendfile_returns_no_zeros_after_a_truncate_has_overtaken_an_extension() {
+    const SIZE: u64 = MIN_SIZE as u64 + 2000;
+    let extensions: [fn(&File); 2] = [
+        |file| rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, SIZE).unwrap(),
+        |file| file.write_all_at(&[1], SIZE - 1).unwrap(),
+    ];
+    let directory = SharedDirectory::create();
+    run_in_parallel(8, |rank| {
+        for round in 0..40 {
+            let name = format!("{rank}-{round}");
+            let remote = create_file(&directory.get_path(1, &name));
+            let file = open_file(&directory.get_path(0, &name));
+            // An appender keeps the size from being inflated.
+            let _appender = open_for_appending(&directory.get_path(0, &name));
+            let copy = thread::scope(|scope| {
+                let extension = scope.spawn(|| extensions[rank % 2](&file));
+                let truncate = scope.spawn(|| {
+                    thread::sleep(Duration::from_micros(round * 250));
+                    remote.set_len(MIN_SIZE as u64 - 100).unwrap()
+                });
+                // This caches the last page.
+                while rank / 2 % 2 == 0 && !extension.is_finished() {
+                    try_sendfile(&file);
+                }
+                (extension.join().unwrap(), truncate.join().unwrap(), try_sendfile(&file)).2
+            });
+            let length = remote.metadata().unwrap().len() as usize;
+            assert_eq!(copy.map_or(length, |data| data.len()), length, "file {name}");
+        }
+    });
+}
+
+#[test]
+fn sendfile_returns_no_zeros_beside_appends_and_remote_truncates() {
+    let directory = SharedDirectory::create();
+    let remote = create_file(&directory.get_path(1, "file"));
+    let file = open_with_flags(&directory.get_path(0, "file"), libc::O_RDONLY);
+    let appender = open_for_appending(&directory.get_path(0, "file"));
+    for round in 0..50 {
+        (&appender).write_all(&[1; 2 * PAGE_SIZE]).unwrap();
+        // The kernel zeroes a page that is in the pipe already, as on a local file system. So no page is cut.
+        run_beside(
+            || {
+                assert_eq!(
+                    try_sendfile(&file).unwrap_or_default().iter().position(|byte| *byte == 0),
+                    None,
+                    "round {round}"
+                )
+            },
+            || remote.set_len(PAGE_SIZE as u64).unwrap(),
+        );
+    }
 }

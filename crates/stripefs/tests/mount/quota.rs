@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::fd::IntoRawFd;
 use std::os::unix::fs::{FileExt, chown};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -11,7 +12,7 @@ use stripefs_local::NodeKind;
 
 use crate::fixture::{CommandRunner, assert_contains};
 use crate::support::*;
-use crate::system_calls::{Mapping, get_errno};
+use crate::system_calls::{Mapping, control_lock, get_errno};
 use crate::threads::run_as_user;
 
 const USER: u32 = 5001;
@@ -337,14 +338,48 @@ fn refused_renames_share_one_wait_for_a_close() {
     });
 }
 
+/// Returns a sparse file of one page on the first mount, and its mapping.
+fn map_file_at_full_quota(cluster: &TestCluster) -> (File, Mapping) {
+    cluster.run_command(&format!("quota set --bytes 1K --user {}", OrdinaryUser::ID));
+    let [mut filler, file] = ["filler", "file"].map(|name| cluster.open_file(0, name));
+    wait_until("the mount knows the quota", || filler.write_all(&[1; 4096]).is_err());
+    file.set_len(4096).unwrap();
+    let mapping = Mapping::new(&file, 4096);
+    (file, mapping)
+}
+
+#[test]
+fn fsync_reports_a_failed_write_back_after_the_kernel_has_evicted_the_inode() {
+    crate::workers::run_with_cluster("defaults", |cluster| {
+        let (file, mapping) = map_file_at_full_quota(cluster);
+        drop(file);
+        (0..4096).for_each(|offset| mapping.store_byte(offset, 1));
+        drop(mapping);
+        fs::rename(cluster.get_path(1, "file"), cluster.get_path(1, "renamed")).unwrap();
+        // The lookup evicts the inode.
+        assert!(!cluster.get_path(0, "file").exists());
+        let file = cluster.open_file(0, "renamed");
+        assert_eq!(get_errno(file.sync_all()), libc::EIO);
+        file.sync_all().unwrap();
+    });
+}
+
+#[test]
+fn close_that_reports_a_failed_write_back_releases_the_locks() {
+    crate::workers::run_with_cluster("defaults", |cluster| {
+        let (file, mapping) = map_file_at_full_quota(cluster);
+        control_lock(&file, libc::F_SETLK, libc::F_WRLCK, 0..0).unwrap();
+        (0..4096).for_each(|offset| mapping.store_byte(offset, 1));
+        // SAFETY: the descriptor is owned.
+        assert_eq!(unsafe { libc::close(file.into_raw_fd()) }, -1);
+        control_lock(&cluster.open_file(1, "file"), libc::F_OFD_SETLK, libc::F_WRLCK, 0..0).unwrap();
+    });
+}
+
 #[test]
 fn fsync_reports_a_failure_of_the_mounts_own_write_back() {
     crate::workers::run_with_mounts(1, "defaults", |cluster| {
-        cluster.run_command(&format!("quota set --bytes 1K --user {}", OrdinaryUser::ID));
-        let [mut filler, file] = ["filler", "file"].map(|name| cluster.open_file(0, name));
-        wait_until("the mount knows the quota", || filler.write_all(&[1; 4096]).is_err());
-        file.set_len(4096).unwrap();
-        let mapping = Mapping::new(&file, 4096);
+        let (file, mapping) = map_file_at_full_quota(cluster);
         drop(file);
         (0..4096).for_each(|offset| mapping.store_byte(offset, 1));
         let reader = File::open(cluster.get_path(0, "file")).unwrap();

@@ -126,6 +126,8 @@ struct UnappliedReply {
     deadline: Instant,
     /// An update has not waited for it, and must be repeated.
     is_overtaken: bool,
+    /// The size to which it raises the kernel's, if it is an extension.
+    end: u64,
 }
 
 pub(super) struct CacheState {
@@ -167,6 +169,12 @@ pub(super) struct CacheState {
     /// When each page read began that awaits its reply.
     page_read_times: Vec<Instant>,
     update: Option<Update>,
+    /// When the running query had its lease.
+    query_start_time: Option<Instant>,
+    /// The total duration of the latest consecutive slow queries.
+    slow_query_duration: Duration,
+    /// The size of a refresh that waits for a page read, while the kernel has at least that size.
+    pub(super) blocked_refresh_size: Option<u64>,
     /// No step begins until `update_queue` clears this.
     pub(super) is_update_queued: bool,
     writes: Vec<(u64, Write)>,
@@ -215,6 +223,9 @@ impl CacheState {
             answered_size_change: None,
             page_read_times: Vec::new(),
             update: None,
+            query_start_time: None,
+            slow_query_duration: Duration::ZERO,
+            blocked_refresh_size: None,
             is_update_queued: false,
             writes: Vec::new(),
             write_count: 0,
@@ -243,6 +254,7 @@ impl CacheState {
             caller: None,
             deadline: now,
             is_overtaken: true,
+            end: 0,
         });
         self.request_update();
     }
@@ -263,20 +275,12 @@ impl CacheState {
         self.is_inflated || self.is_size_unknown
     }
 
-    pub(super) fn get_permissions(&self) -> Option<Permissions> {
-        self.permissions
-    }
-
     pub(super) fn has_handles(&self) -> bool {
         self.users.has_handles()
     }
 
     pub(super) fn has_pages(&self) -> bool {
         self.users.has_pages
-    }
-
-    pub(super) fn record_asynchronous_read(&mut self) {
-        self.users.has_asynchronous_reads = true;
     }
 
     pub(super) fn get_version(&self) -> Version {
@@ -331,7 +335,7 @@ impl CacheState {
 
     /// Records that another mount has changed the size, or that the lease is lost.
     pub(super) fn record_recall(&mut self, is_lost: bool) -> Version {
-        self.users.has_concurrent_writers |=
+        self.users.has_recall_during_write |=
             !is_lost && self.writes.iter().any(|(_, write)| write.is_positional);
         let version = self.request_update();
         if is_lost {
@@ -341,14 +345,13 @@ impl CacheState {
     }
 
     /// Returns whether to raise the size to [`INFLATED_SIZE`] now that other mounts no longer wait for this one.
-    /// Reads then send a request, which waits for the cluster. An append's position would show that size,
-    /// which is better only than a false end of file for a program that is known to read pages or asynchronously.
+    /// Reads then send a request, which waits for the cluster. An append's position shows that size, but a size that
+    /// is too small would end reads silently.
     pub(super) fn begin_unleased_period(&mut self, has_writable_mapping: bool, now: Instant) -> bool {
         // A truncate keeps a dirty last page in the cache, whose zeros would become content.
         let may_keep_last_page =
             has_writable_mapping && self.has_pages() && self.lock_holders.contains(&LockHolder::Truncate);
         let inflates = (has_writable_mapping || self.users.has_readers())
-            && (self.has_pages() || self.users.has_asynchronous_reads || !self.users.has_appenders())
             && !self.is_inflated
             && !self.may_size_change_wait_for_page(now)
             && !may_keep_last_page
@@ -356,11 +359,16 @@ impl CacheState {
         if inflates {
             // The kernel may have applied that reply before the inflation.
             self.unapplied_reply.iter_mut().for_each(|reply| reply.is_overtaken = true);
-            self.excess_count += 1;
-            (self.is_size_unknown, self.update) = (true, None);
-            self.request_update();
+            self.record_excess();
         }
         inflates
+    }
+
+    /// Records that the kernel's size may exceed the file's until the next refresh.
+    pub(super) fn record_excess(&mut self) {
+        self.excess_count += 1;
+        (self.is_size_unknown, self.update) = (true, None);
+        self.request_update();
     }
 
     /// Returns whether `lseek(SEEK_END)` has its reply, and may not have read the size yet.
@@ -424,6 +432,15 @@ impl CacheState {
         }
     }
 
+    /// Returns whether a reply may report `size`, for which it has requested `version`. A refresh can wait for the
+    /// archive tier, but a kernel without pages and with a larger size contradicts no reply.
+    pub(super) fn can_report_size(&self, size: u64, version: Version) -> bool {
+        let is_covered = self.blocked_refresh_size >= Some(size) && self.may_be_inflated();
+        self.is_applied(version)
+            || !self.has_handles()
+            || is_covered && !self.needs_refresh && self.lock_holders.is_empty()
+    }
+
     /// Returns the version to wait for, if a read that ends at `end` reveals an extension that the kernel lacks.
     pub(super) fn prepare_read_reply(&mut self, end: u64) -> Option<Version> {
         (end > self.size.min && !self.is_inflated).then(|| self.request_update())
@@ -479,7 +496,7 @@ impl CacheState {
 
     fn record_reply(&mut self, kind: ReplyKind, caller: Option<Writer>, now: Instant) {
         let deadline = now + LOCK_TIMEOUT;
-        self.unapplied_reply = Some(UnappliedReply { kind, caller, deadline, is_overtaken: false });
+        self.unapplied_reply = Some(UnappliedReply { kind, caller, deadline, is_overtaken: false, end: 0 });
     }
 
     /// Records any request of a thread, whose previous call has therefore returned.
@@ -491,10 +508,11 @@ impl CacheState {
 
     fn record_applied_reply(&mut self) {
         match self.unapplied_reply.take() {
-            Some(UnappliedReply { is_overtaken: true, kind, .. }) => {
-                if let ReplyKind::Forced { size, .. } = kind {
-                    self.widen_size(size);
-                }
+            Some(UnappliedReply { is_overtaken: true, kind, end, .. }) => {
+                self.widen_size(match kind {
+                    ReplyKind::Forced { size, .. } => size,
+                    _ => end.max(self.size.min),
+                });
                 self.needs_refresh = true;
                 self.request_update();
             }
@@ -556,20 +574,21 @@ impl CacheState {
 
     /// Records a reply that may raise the size to any value.
     pub(super) fn record_unknown_size(&mut self, now: Instant) {
-        (self.is_inflated, self.is_size_unknown, self.update) = (false, true, None);
-        self.excess_count += 1;
+        self.is_inflated = false;
         self.record_reply(ReplyKind::Extension, None, now);
-        self.request_update();
+        self.record_excess();
     }
 
     fn record_extension(&mut self, end: u64, start_version: Version, caller: Option<Writer>, now: Instant) {
         if let Some(update) = &mut self.update {
             update.local_end = update.local_end.max(end);
         }
-        if end <= self.size.min {
+        // A late reply also undoes a refresh. Beside pages, that size would show the zeros after a truncate.
+        if end <= self.size.min && (end == 0 || !self.has_pages()) {
             return;
         }
-        self.size = Bounds { min: end, max: self.size.max.max(end) };
+        self.size = Bounds { min: self.size.min.max(end), max: self.size.max.max(end) };
+        self.excess_count += 1;
         if self.is_inflated {
             return;
         }
@@ -577,6 +596,7 @@ impl CacheState {
         if self.unapplied_reply.is_none() {
             self.record_reply(ReplyKind::Extension, caller, now);
         }
+        self.unapplied_reply.iter_mut().for_each(|reply| reply.end = reply.end.max(end));
         // Another mount's truncate may have followed the change.
         if start_version != self.requested_version {
             self.request_update();

@@ -1,5 +1,6 @@
 //! Decides whether a page read may end the file.
 
+use std::ops::Range;
 use std::time::Instant;
 
 use super::{CacheState, LOCK_TIMEOUT, ReplyKind};
@@ -38,6 +39,22 @@ impl CacheState {
 
     pub(crate) fn may_be_too_large(&self) -> bool {
         self.may_be_inflated() || self.has_deferred_size()
+    }
+
+    /// Returns the largest size that the kernel may have or get from a recorded reply. The file has had that size.
+    pub(crate) fn get_max_size(&self) -> Option<u64> {
+        (!self.may_be_too_large()).then_some(self.size.max)
+    }
+
+    /// Returns the size that the kernel may yet get from an extension, although a refresh has not waited for it.
+    pub(crate) fn get_overtaken_extension_end(&self) -> u64 {
+        self.unapplied_reply.filter(|reply| reply.is_overtaken).map_or(0, |reply| reply.end)
+    }
+
+    /// Precedes the record of a reply that raises the size to `end`, and returns the range to drop after it. If another
+    /// mount's truncate has overtaken the change, the zeros in the last page would become content.
+    pub(crate) fn find_exposed_range(&self, end: u64) -> Option<Range<u64>> {
+        (self.has_pages() && self.size.min < end).then_some(self.size.min..end)
     }
 
     /// A result of [`Self::stays_within_file`] is valid until this count changes.

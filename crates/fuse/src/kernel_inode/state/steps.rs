@@ -6,6 +6,11 @@ use super::{Bounds, CacheState, LOCK_TIMEOUT, LockHolder, PARK_TIMEOUT, Permissi
 
 /// The end of the wait in the queue changes the state, so this is only an upper bound.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_secs(60);
+/// Each append of another mount waits for one query, and the kernel queues that mount's appends behind each other.
+const SLOW_QUERY_DURATION: Duration = Duration::from_millis(100);
+/// The total duration of consecutive slow queries after which the mount gives up its lease. Each counts for at most half.
+pub(super) const MAX_SLOW_QUERY_DURATION: Duration = Duration::from_secs(1);
+pub(super) const LEASE_BACKOFF_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
@@ -62,6 +67,7 @@ impl CacheState {
             && (self.requested_version > self.applied_version
                 || self.is_inflated != self.wants_inflation()
                 || self.is_size_unknown && !self.is_inflated
+                || self.is_inflated && self.users.lease_backoff_deadline.is_some()
                 || self.probes.is_some() && self.can_inflate && self.users.permit_inflation())
     }
 
@@ -135,6 +141,7 @@ impl CacheState {
     /// Returns the next step, once the previous one has ended.
     pub(crate) fn begin_step(&mut self, now: Instant) -> Option<Step> {
         self.probes = self.probes.filter(|(_, expiry)| *expiry > now);
+        self.users.lease_backoff_deadline.take_if(|deadline| *deadline <= now);
         if !self.has_steps() {
             return None;
         }
@@ -151,7 +158,7 @@ impl CacheState {
         if self.wants_inflation() {
             if self.is_inflated {
                 self.complete_version(self.requested_version);
-                return None;
+                return self.users.lease_backoff_deadline.map(Step::Wait);
             }
             if self.unapplied_reply.is_some_and(|reply| reply.kind != ReplyKind::Extension) {
                 self.needs_lock = true;
@@ -241,11 +248,27 @@ impl CacheState {
     }
 
     /// Follows the acquisition of the lease in [`Step::Query`].
-    pub(crate) fn record_lease(&mut self) {
+    pub(crate) fn record_lease(&mut self, now: Instant) {
+        self.query_start_time = Some(now);
         self.unleased_version.take_if(|version| self.update.is_some_and(|update| *version <= update.version));
     }
 
+    fn record_query_duration(&mut self, now: Instant) {
+        let duration = self.query_start_time.take().map_or(Duration::ZERO, |time| now - time);
+        self.slow_query_duration = if duration < SLOW_QUERY_DURATION {
+            Duration::ZERO
+        } else {
+            self.slow_query_duration + duration.min(MAX_SLOW_QUERY_DURATION / 2)
+        };
+        if self.slow_query_duration >= MAX_SLOW_QUERY_DURATION {
+            self.users.lease_backoff_deadline = Some(now + LEASE_BACKOFF_DURATION);
+        }
+    }
+
     pub(crate) fn record_query(&mut self, size: u64, now: Instant) {
+        if self.has_update() {
+            self.record_query_duration(now);
+        }
         let Some(update) = &mut self.update else { return };
         let needs_refresh = self.needs_refresh || size < update.old_max_size;
         update.phase = if self.is_size_unknown || needs_refresh && size <= self.size.min {

@@ -1,6 +1,7 @@
 use stripefs_client::FileId;
 use stripefs_handover::{SharedMemory, Store};
 
+use super::steps::{LEASE_BACKOFF_DURATION, MAX_SLOW_QUERY_DURATION};
 use super::*;
 
 const PERMISSIONS: Permissions = Permissions { mode: 0o644, uid: 1, gid: 1, link_count: 1 };
@@ -11,12 +12,17 @@ struct Driver {
     state: CacheState,
     now: Instant,
     file_size: u64,
+    query_duration: Duration,
 }
 
 impl Driver {
+    fn new(state: CacheState, file_size: u64) -> Self {
+        Self { state, now: Instant::now(), file_size, query_duration: Duration::ZERO }
+    }
+
     fn open(usage: HandleUse, file_size: u64) -> Self {
         let state = CacheState::new(Some(Bounds::new(file_size)), Some(PERMISSIONS));
-        let mut driver = Self { state, now: Instant::now(), file_size };
+        let mut driver = Self::new(state, file_size);
         driver.state.add_handle(usage, WRITER);
         assert_eq!(driver.run_steps(), [Step::Query]);
         driver
@@ -35,7 +41,8 @@ impl Driver {
         while let Some(step) = self.state.begin_step(self.now) {
             match step {
                 Step::Query => {
-                    self.state.record_lease();
+                    self.state.record_lease(self.now);
+                    self.now += self.query_duration;
                     self.state.record_query(size, self.now)
                 }
                 Step::Raise { size, .. } => self.state.record_raise(size, self.now),
@@ -98,7 +105,7 @@ fn recall_is_acknowledged_only_when_the_kernel_has_the_size() {
 
 #[test]
 fn open_refreshes_a_size_that_is_unknown() {
-    let mut driver = Driver { state: CacheState::new(None, None), now: Instant::now(), file_size: 4 };
+    let mut driver = Driver::new(CacheState::new(None, None), 4);
     driver.state.add_handle(HandleUse::Read, WRITER);
     assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
 }
@@ -172,7 +179,7 @@ fn concurrent_truncates_delay_stat_and_not_each_other() {
 #[test]
 fn write_that_overlaps_a_remote_truncate_is_followed_by_an_update() {
     let mut driver = Driver::open(HandleUse::Write, 4);
-    driver.state.add_handle(HandleUse::Read, WRITER);
+    driver.state.add_handle(HandleUse::Append, WRITER);
     let (id, _) = driver.state.begin_write(WRITER, 10..20);
     driver.state.record_positional_write(id);
     driver.change_remotely(4);
@@ -204,16 +211,13 @@ fn lost_lease_inflates_the_size_for_readers_until_the_next_update() {
     assert!(driver.state.begin_unleased_period(false, driver.now));
     assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
     driver.state.add_handle(HandleUse::Append, WRITER);
-    assert!(!driver.state.begin_unleased_period(false, driver.now));
-    driver.state.begin_page_read(Instant::now());
     driver.state.add_lock_holder(LockHolder::Other);
     assert!(driver.state.begin_unleased_period(false, driver.now));
 }
 
 #[test]
 fn every_user_of_the_size_ends_an_inflation() {
-    let events: [fn(&mut CacheState); 5] = [
-        |state| state.add_handle(HandleUse::Read, WRITER),
+    let events: [fn(&mut CacheState); 4] = [
         |state| state.add_handle(HandleUse::Append, WRITER),
         |state| state.begin_page_read(Instant::now()),
         |state| state.add_lock_holder(LockHolder::SizeUser),
@@ -260,7 +264,7 @@ fn next_worker_keeps_the_append_offsets_until_it_passes_the_inode_lock() {
     old_driver.raise_without_lock(6);
     let (record, _) = old_driver.state.append_record.take().unwrap();
 
-    let mut driver = Driver { state: CacheState::new(None, None), now: Instant::now(), file_size: 8 };
+    let mut driver = Driver::new(CacheState::new(None, None), 8);
     let value = record.read();
     driver.state.restore_append_offsets(record, value);
     driver.state.forget_kernel_state(driver.now);
@@ -346,7 +350,7 @@ fn page_read_ignores_a_deferred_size_that_is_within_the_file() {
 #[test]
 fn open_beside_many_remote_writers_takes_no_lease_and_inflates_after_its_creation() {
     let state = CacheState::new(Some(Bounds::new(0)), Some(PERMISSIONS));
-    let mut driver = Driver { state, now: Instant::now(), file_size: 0 };
+    let mut driver = Driver::new(state, 0);
     driver.state.record_creation(0);
     driver.state.add_handle(HandleUse::Write, WRITER);
     driver.state.record_remote_writers(driver.now);
@@ -369,11 +373,27 @@ fn forced_reply_does_not_replace_the_query_that_restores_a_lost_lease() {
 }
 
 #[test]
-fn lost_lease_inflates_the_size_of_an_appended_file_once_it_has_had_an_asynchronous_read() {
+fn lost_lease_inflates_the_size_of_an_appended_file_only_if_it_is_readable() {
     let mut driver = Driver::open(HandleUse::Append, 4);
-    assert!(!driver.state.begin_unleased_period(true, driver.now));
-    driver.state.record_asynchronous_read();
+    assert!(!driver.state.begin_unleased_period(false, driver.now));
     assert!(driver.state.begin_unleased_period(true, driver.now));
+}
+
+#[test]
+fn consecutive_slow_queries_suspend_the_lease() {
+    let mut driver = Driver::open(HandleUse::Read, 4);
+    let slow_duration = 10 * MAX_SLOW_QUERY_DURATION;
+    for (size, duration) in (5..).zip([slow_duration, Duration::ZERO, slow_duration, slow_duration]) {
+        assert!(driver.state.has_lease() && !driver.state.may_be_inflated());
+        driver.query_duration = duration;
+        let version = driver.change_remotely(size);
+        driver.run_steps();
+        assert!(driver.state.is_acknowledged(version));
+    }
+    assert!(!driver.state.has_lease() && driver.state.may_be_inflated());
+    (driver.now, driver.query_duration) = (driver.now + LEASE_BACKOFF_DURATION, Duration::ZERO);
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+    assert!(driver.state.has_lease() && driver.state.has_size(8));
 }
 
 #[test]
@@ -385,6 +405,21 @@ fn earlier_forced_reply_does_not_hide_the_inflation_of_a_lost_lease() {
     driver.state.record_request(1);
     assert!(driver.state.may_be_inflated());
     assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+}
+
+#[test]
+fn extension_that_a_refresh_has_overtaken_still_bounds_the_size() {
+    let mut driver = Driver::open(HandleUse::Append, 4);
+    driver.state.record_pages();
+    assert_eq!(driver.state.find_exposed_range(8), Some(4..8));
+    driver.state.record_allocation(8, driver.state.get_version(), driver.now);
+    driver.change_remotely(2);
+    driver.run_steps();
+    driver.now += LOCK_TIMEOUT;
+    assert_eq!(driver.run_steps(), [Step::Refresh]);
+    assert_eq!((driver.state.get_max_size(), driver.state.get_overtaken_extension_end()), (Some(2), 8));
+    driver.state.add_lock_holder(LockHolder::Other);
+    assert_eq!((driver.state.get_max_size(), driver.state.get_overtaken_extension_end()), (Some(8), 0));
 }
 
 #[test]
