@@ -1,38 +1,91 @@
-//! The times of writes. A file has the latest of them, so one wall clock that is ahead would hide all later writes.
+//! This client's estimate of the cluster clock, from which its writes get their times.
 
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::collections::VecDeque;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefs_layout::{Generation, Timestamp};
+use stripefs_layout::{BootTime, Generation, Timestamp};
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
+use stripefs_runtime::Runtime;
+use tokio::sync::SetOnce;
 
-const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
+/// Spans several renewals, so that one delayed reply does not set the estimate back.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(4);
 
-fn count_nanoseconds(time: Timestamp) -> i64 {
-    time.seconds.saturating_mul(NANOSECONDS_PER_SECOND).saturating_add(time.nanoseconds.into())
+/// The cluster clock had passed `time` at the local `receive_time`.
+#[derive(Clone, Copy)]
+struct Sample {
+    time: Timestamp,
+    receive_time: BootTime,
 }
 
-/// The local wall clock, corrected as far as it is known to differ from the metadata leader's.
+impl Sample {
+    fn extrapolate_time(self, now: BootTime) -> Timestamp {
+        self.time + (now - self.receive_time)
+    }
+}
+
+#[derive(Default)]
+struct Estimate {
+    /// Each gives a later time than its successors.
+    samples: VecDeque<Sample>,
+    last_write_time: Timestamp,
+}
+
+impl Estimate {
+    /// The local wall clock counts only until the first renewal.
+    fn get_time(&self, runtime: &Runtime) -> Timestamp {
+        let extrapolate = |sample: &Sample| sample.extrapolate_time(runtime.get_boot_time());
+        self.samples.front().map_or_else(|| runtime.get_wall_time(), extrapolate)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct WriteClock {
-    offset_nanoseconds: AtomicI64,
+    estimate: Mutex<Estimate>,
+    first_sample: SetOnce<()>,
+    first_sample_deadline: OnceLock<BootTime>,
 }
 
 impl WriteClock {
-    /// The leader has read `leader_time` at most `max_age` before `local_time`.
-    pub(crate) fn record_sample(&self, local_time: Timestamp, leader_time: Timestamp, max_age: Duration) {
-        let min_offset = count_nanoseconds(leader_time).saturating_sub(count_nanoseconds(local_time));
-        let max_offset = min_offset.saturating_add_unsigned(max_age.as_nanos() as u64);
-        self.offset_nanoseconds
-            .store(self.offset_nanoseconds.load(Relaxed).clamp(min_offset, max_offset), Relaxed);
+    /// Follows the opening of a session, whose first renewal the leader answers at once.
+    pub(crate) fn expect_sample(&self, now: BootTime) {
+        self.first_sample_deadline.get_or_init(|| now + SILENCE_TIMEOUT);
     }
 
-    pub(crate) fn convert_time(&self, local_time: Timestamp) -> Timestamp {
-        let total = count_nanoseconds(local_time).saturating_add(self.offset_nanoseconds.load(Relaxed));
-        Timestamp {
-            seconds: total.div_euclid(NANOSECONDS_PER_SECOND),
-            nanoseconds: total.rem_euclid(NANOSECONDS_PER_SECOND) as u32,
+    /// A write can overtake the first renewal. The wait is bounded, because writes continue in a metadata outage.
+    pub(crate) async fn wait_for_first_sample(&self, runtime: &Runtime) {
+        if let Some(&deadline) = self.first_sample_deadline.get().filter(|_| !self.first_sample.initialized())
+            && let timeout = deadline - runtime.get_boot_time()
+            && !timeout.is_zero()
+        {
+            _ = Box::pin(runtime.run_with_timeout(timeout, self.first_sample.wait())).await;
         }
+    }
+
+    /// The leader has read `time` between the local `send_time` and `receive_time`.
+    pub(crate) fn record_sample(&self, time: Timestamp, send_time: BootTime, receive_time: BootTime) {
+        let (samples, max_time) = (&mut self.estimate.lock().samples, time + (receive_time - send_time));
+        samples.retain(|sample| {
+            let old_time = sample.extrapolate_time(receive_time);
+            receive_time - sample.receive_time < MAX_SAMPLE_AGE && time < old_time && old_time <= max_time
+        });
+        samples.push_back(Sample { time, receive_time });
+        _ = self.first_sample.set(());
+    }
+
+    pub(crate) fn get_time(&self, runtime: &Runtime) -> Timestamp {
+        self.estimate.lock().get_time(runtime)
+    }
+
+    /// Returns the time for a write. It increases strictly, unless the cluster clock has stepped back.
+    pub(crate) fn assign_write_time(&self, runtime: &Runtime) -> Timestamp {
+        let mut estimate = self.estimate.lock();
+        let (now, last_time) = (estimate.get_time(runtime), estimate.last_write_time);
+        estimate.last_write_time =
+            if last_time.is_in_future(now) { now } else { now.advance_past(last_time) };
+        estimate.last_write_time
     }
 }
 
@@ -54,18 +107,41 @@ impl LastWriteTime {
 
 #[cfg(test)]
 mod tests {
+    use stripefs_runtime::VirtualEnvironment;
+
     use super::*;
 
-    #[test]
-    fn a_clock_is_corrected_only_by_its_proven_error() {
-        let create_time = |seconds| Timestamp { seconds, nanoseconds: 7 };
-        for (local_seconds, expected_seconds) in [(5000, 102), (101, 101), (-3, 100)] {
-            let clock = WriteClock::default();
-            clock.record_sample(create_time(local_seconds), create_time(100), Duration::from_secs(2));
-            assert_eq!(
-                clock.convert_time(create_time(local_seconds + 10)),
-                create_time(expected_seconds + 10)
-            );
+    fn create_time(milliseconds: u64) -> Timestamp {
+        Timestamp::default() + Duration::from_millis(milliseconds)
+    }
+
+    /// Records the reply to a renewal that took 1 s.
+    async fn renew_clock(clock: &WriteClock, runtime: &Runtime, leader_milliseconds: u64) {
+        let send_time = runtime.get_boot_time();
+        runtime.sleep(Duration::from_secs(1)).await;
+        clock.record_sample(create_time(leader_milliseconds), send_time, runtime.get_boot_time());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_estimate_follows_the_leader_and_ignores_the_local_wall_clock() {
+        let environment = VirtualEnvironment::new();
+        let (clock, runtime) = (WriteClock::default(), Runtime::new(environment.clone()));
+        // A delayed reply, a step forward, a step back, and an offset that lasts beyond `MAX_SAMPLE_AGE`.
+        let steps = [(100_000, 100_000), (100_700, 101_000), (500_000, 500_000), (50_000, 50_000)];
+        let offset = [(50_900, 51_000), (51_900, 52_000), (52_900, 53_000), (53_900, 53_900)];
+        for (leader_time, expected_time) in steps.into_iter().chain(offset) {
+            renew_clock(&clock, &runtime, leader_time).await;
+            environment.set_wall_offset(leader_time);
+            assert_eq!(clock.get_time(&runtime), create_time(expected_time));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn write_times_increase_until_the_clock_steps_back() {
+        let (clock, runtime) = (WriteClock::default(), Runtime::new(VirtualEnvironment::new()));
+        renew_clock(&clock, &runtime, 100_000).await;
+        assert!(clock.assign_write_time(&runtime) < clock.assign_write_time(&runtime));
+        renew_clock(&clock, &runtime, 50_000).await;
+        assert_eq!(clock.assign_write_time(&runtime), create_time(50_000));
     }
 }

@@ -17,7 +17,7 @@ use stripefs_layout::{
 };
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::space::Reservations;
-use stripefs_protocol::metadata::{FileError, MetadataError, ResetTimes};
+use stripefs_protocol::metadata::{FileError, MetadataError};
 use stripefs_protocol::storage::StorageError;
 use stripefs_protocol::{Call, CapabilityKey};
 use stripefs_rpc::{CallError, Lane, RpcError, Transport};
@@ -61,7 +61,6 @@ pub struct Controller {
     pub(crate) store: Arc<dyn ReplicatedStore>,
     pub(crate) locks: Arc<dyn LayoutLocks>,
     pub(crate) get_owner: OwnerLookup,
-    pub(crate) time_resets: Mutex<BTreeMap<FileId, ResetTimes>>,
     pub(crate) capability_key: CapabilityKey,
     pub(crate) options: ControllerOptions,
     /// A copy of the stored row, which may lag behind it.
@@ -140,7 +139,6 @@ impl Controller {
             store,
             locks,
             get_owner,
-            time_resets: Mutex::default(),
             capability_key,
             cluster: RwLock::new(
                 ClusterMap::new(options.repair_grace_period)

@@ -15,6 +15,19 @@ pub struct Timestamp {
 }
 
 impl Timestamp {
+    pub const MAX: Self = Self { seconds: i64::MAX, nanoseconds: 0 };
+
+    fn count_nanoseconds(self) -> i128 {
+        i128::from(self.seconds) * NANOSECONDS_PER_SECOND + i128::from(self.nanoseconds)
+    }
+
+    fn from_nanoseconds(total: i128) -> Self {
+        Self {
+            seconds: i64::try_from(total.div_euclid(NANOSECONDS_PER_SECOND)).unwrap_or(i64::MAX),
+            nanoseconds: total.rem_euclid(NANOSECONDS_PER_SECOND) as u32,
+        }
+    }
+
     /// Returns whether this time is from before a step back of the clock that now shows `now`. Concurrent changes
     /// take effect slightly out of the order of their times, so a time within the next whole second is not.
     pub fn is_in_future(self, now: Self) -> bool {
@@ -36,10 +49,25 @@ impl From<SystemTime> for Timestamp {
             Ok(duration) => duration.as_nanos() as i128,
             Err(error) => -(error.duration().as_nanos() as i128),
         };
-        Self {
-            seconds: total.div_euclid(NANOSECONDS_PER_SECOND) as i64,
-            nanoseconds: total.rem_euclid(NANOSECONDS_PER_SECOND) as u32,
-        }
+        Self::from_nanoseconds(total)
+    }
+}
+
+impl Add<Duration> for Timestamp {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self::from_nanoseconds(self.count_nanoseconds() + duration.as_nanos() as i128)
+    }
+}
+
+impl Sub for Timestamp {
+    type Output = Duration;
+
+    /// Returns zero if `earlier` is the later time, and at most 584 years.
+    fn sub(self, earlier: Self) -> Duration {
+        let difference = self.count_nanoseconds() - earlier.count_nanoseconds();
+        Duration::from_nanos(difference.clamp(0, u64::MAX.into()) as u64)
     }
 }
 

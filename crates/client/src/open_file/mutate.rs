@@ -134,6 +134,7 @@ impl OpenFile {
             // A recovered file has no routes yet.
             self.get_writable_view(0..0).await?;
         }
+        context.write_clock.wait_for_first_sample(&context.runtime).await;
         let overwritten_range = mutation.operation.get_overwritten_range();
         let mut unrecalled_range = overwritten_range.clone();
         let mut page_ordering = PageOrdering::default();
@@ -268,14 +269,16 @@ impl OpenFile {
             let attempt = exactly_once.begin_attempt(capability, pinned_capability.is_some(), || {
                 target.get_recent_sequence(context.runtime.get_boot_time())
             });
-            let wall_time = context.write_clock.convert_time(context.runtime.get_wall_time());
             let call = Mutate {
                 access: target.create_access(capability),
                 id,
                 deadline: sample.get_deadline(expiry),
                 page_ordering,
                 prior_sequence: attempt.prior_sequence,
-                modification_time: self.last_write_time.assign_time(capability.generation, wall_time),
+                modification_time: self.last_write_time.assign_time(
+                    capability.generation,
+                    context.write_clock.assign_write_time(&context.runtime),
+                ),
                 operation,
             };
             let mut record_expiry = |expiry| {

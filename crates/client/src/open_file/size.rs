@@ -157,8 +157,8 @@ impl OpenFile {
     pub(crate) async fn complete_attributes(self: &Arc<Self>, attributes: Attributes) -> Result<Attributes> {
         let snapshot = self.query_whole_records().await?;
         let completed = snapshot.complete_attributes(attributes);
-        let now = self.context.write_clock.convert_time(self.context.runtime.get_wall_time());
-        if !completed.change_time.is_in_future(now) {
+        // Version 4 and its mounts can leave a time in the future without a step of the cluster clock.
+        if !completed.change_time.is_in_future(self.context.write_clock.get_time(&self.context.runtime)) {
             return Ok(completed);
         }
         let request = ResetTimes {

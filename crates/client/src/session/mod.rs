@@ -126,6 +126,7 @@ impl Context {
             let send_time = self.runtime.get_boot_time();
             let call = OpenSession { client: self.id, description: self.options.description.clone() };
             let session = Session::new(self.call_metadata(call).await?, send_time);
+            self.write_clock.expect_sample(self.runtime.get_boot_time());
             tracing::info!(session = %session.id, "opened a session");
             self.record_session(&session);
             let session = self.sessions.set_current(session);
@@ -258,12 +259,7 @@ impl Context {
                     acknowledged = renewal.id;
                     session.has_asserted_locks.fetch_or(renewal.id.is_some(), Ordering::SeqCst);
                     if let Some(leader_time) = renewal.wall_time {
-                        let local_time = self.runtime.get_wall_time();
-                        self.write_clock.record_sample(
-                            local_time,
-                            leader_time,
-                            self.runtime.get_boot_time() - send_time,
-                        );
+                        self.write_clock.record_sample(leader_time, send_time, self.runtime.get_boot_time());
                     }
                     self.sessions.record_quota_revision(renewal.quota_revision);
                     self.apply_page_renewal(&renewal, send_time);

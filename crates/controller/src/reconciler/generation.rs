@@ -6,14 +6,13 @@ use std::time::Duration;
 use stripefs_controller_state::command::file::{FileChange, ObjectTotals};
 use stripefs_controller_state::command::shard::ShardChange;
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState, SyncReason};
-use stripefs_layout::{BootTime, Generation, Timestamp};
+use stripefs_layout::{BootTime, Generation};
 use stripefs_planning::allocation;
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_planning::failover::is_object_lost;
 use stripefs_planning::groups::needs_groups;
 use stripefs_planning::hash::hash_pair;
-use stripefs_protocol::metadata::{MetadataError, ResetTimes, estimate_stored_bytes};
-use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
+use stripefs_protocol::metadata::{MetadataError, estimate_stored_bytes};
 
 use super::configure::align_to_batch;
 use super::{Reconciler, Step};
@@ -29,7 +28,6 @@ pub struct GenerationState {
     /// Since when the unsealed file has had no writer. It keeps moving while there is one.
     idle_since: Option<BootTime>,
     had_writers: bool,
-    last_writer_time: Option<(BootTime, Timestamp)>,
     /// Until then the file is sealed as soon as it has no writer.
     seal_demand_end: BootTime,
     /// A seal with an incomplete primary may have counted the holes as data.
@@ -58,12 +56,6 @@ impl GenerationState {
 
     pub fn restart_seal_delay(&mut self, now: BootTime) {
         self.idle_since = Some(now);
-    }
-
-    /// A close is reported with the next renewal, so it may have preceded a step back of the clock within that interval.
-    fn record_writer_time(&mut self, now: BootTime, wall_time: Timestamp) {
-        self.last_writer_time.take_if(|last| last.1 <= wall_time || now - last.0 >= SESSION_POLL_INTERVAL);
-        self.last_writer_time.get_or_insert((now, wall_time));
     }
 
     pub fn has_write_demands(&self) -> bool {
@@ -159,7 +151,6 @@ impl Reconciler {
                 .map(|bytes| estimate_stored_bytes(bytes, written_bytes, backed_bytes, size));
             // An earlier seal has recorded that write, and the change time may have been reset since then.
             totals.modification_time.take_if(|time| *time == record.modification_time);
-            totals.modification_time.inspect(|&time| self.request_time_reset(step, time));
             if let Some(time) = totals.modification_time.filter(|time| *time < record.modification_time) {
                 step.changes.push(FileChange::RecordWriteTime { generation, time });
             }
@@ -170,21 +161,6 @@ impl Reconciler {
         }
         if finishes_seal || generation > record.confirmed_generation {
             step.changes.push(FileChange::ConfirmGeneration { generation, totals });
-        }
-    }
-
-    /// Reports a time that was in the future while the file had a writer, and so may hide a write.
-    fn request_time_reset(&self, &Step { controller, file, record, .. }: &Step, write_time: Timestamp) {
-        let Ok(Some((_, _, inode_time))) = (controller.get_owner)(&*controller.get_view(), file) else {
-            return;
-        };
-        let change_time = write_time.max(record.change_time).max(inode_time);
-        if change_time.is_in_future(controller.runtime.get_wall_time())
-            && self.generation.last_writer_time.is_none_or(|(_, time)| change_time.is_in_future(time))
-        {
-            let request =
-                ResetTimes { file, generation: record.generation, change_time, write_time: Some(write_time) };
-            controller.time_resets.lock().insert(file, request);
         }
     }
 
@@ -263,7 +239,6 @@ impl Reconciler {
             || state.has_write_demands()
         {
             state.restart_seal_delay(step.now);
-            state.record_writer_time(step.now, step.controller.runtime.get_wall_time());
         }
         let idle_since = *state.idle_since.get_or_insert(step.now);
         // With writers, this polls in case a notification is lost.
@@ -306,14 +281,5 @@ fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<Vec<FileC
             format!("object {} has replicas in fewer than {min_copies} available failure domains", object.id);
         return Err(MetadataError::Unavailable(reason));
     }
-    let mut changes = allocation::plan_write(step.cluster, record, ranges, min_copies, seed)?;
-    // The latest of the objects' times wins, so one from before a step back of the clock would hide the next writes.
-    if record.seal_state == SealState::Sealed
-        && !record.objects.is_empty()
-        && record.modification_time > step.controller.runtime.get_wall_time()
-        && changes.iter().any(|change| matches!(change, FileChange::PrepareWrite { .. }))
-    {
-        changes.push(FileChange::ClearWriteTimes);
-    }
-    Ok(changes)
+    allocation::plan_write(step.cluster, record, ranges, min_copies, seed)
 }

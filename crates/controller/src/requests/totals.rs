@@ -4,12 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use stripefs_layout::FileId;
+use stripefs_layout::{FileId, Generation, Timestamp};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{
-    FileError, FileTotals, GetLayout, LayoutGrant, MetadataError, ResetTimes, Route,
-};
-use stripefs_protocol::storage::{ObjectAccess, StatObject};
+use stripefs_protocol::metadata::{FileError, FileTotals, GetLayout, LayoutGrant, MetadataError, Route};
+use stripefs_protocol::storage::{ObjectAccess, StatObject, StatResponse};
 use stripefs_rpc::Lane;
 
 use super::layout::MAX_WAIT;
@@ -22,9 +20,9 @@ fn create_request(file: FileId) -> GetLayout {
 }
 
 impl Controller {
-    /// Omits lost objects. Returns `None` if another object fails, and otherwise also whether the size may lie within an append.
-    async fn stat_objects(&self, grant: &LayoutGrant) -> Option<(FileTotals, bool)> {
-        let LayoutGrant { capability, size, backed_bytes, modification_time, change_time, .. } = *grant;
+    /// Omits lost objects. Returns `None` if another object fails.
+    async fn collect_stats(&self, grant: &LayoutGrant) -> Option<Vec<StatResponse>> {
+        let capability = grant.capability;
         // IDs ascend, so the layout's objects are newer than those that they replaced.
         let first_object = grant.layout.list_objects().min();
         let is_queried =
@@ -33,7 +31,13 @@ impl Controller {
             let access = ObjectAccess { target: primary.target, replica: primary.replica, epoch, capability };
             self.call_storage(primary.address, Lane::Control, StatObject { access })
         });
-        let stats = try_join_all(Vec::from_iter(calls)).await.ok()?;
+        try_join_all(Vec::from_iter(calls)).await.ok()
+    }
+
+    /// Omits lost objects. Returns `None` if another object fails, and otherwise also whether the size may lie within an append.
+    async fn stat_objects(&self, grant: &LayoutGrant) -> Option<(FileTotals, bool)> {
+        let LayoutGrant { size, backed_bytes, modification_time, change_time, .. } = *grant;
+        let stats = self.collect_stats(grant).await?;
         let totals = FileTotals { size, stored_bytes: backed_bytes, modification_time, change_time }
             .include_objects(&stats);
         let is_unit_end =
@@ -44,9 +48,17 @@ impl Controller {
         ))
     }
 
-    /// Returns the times in the future that seals have found since the last call.
-    pub fn take_time_resets(&self) -> impl Iterator<Item = ResetTimes> + use<> {
-        std::mem::take(&mut *self.time_resets.lock()).into_values()
+    /// Returns the latest time of the objects of `file` with their generation, or `None` unless all answer in time.
+    pub async fn query_write_time(self: &Arc<Self>, file: FileId) -> Option<(Generation, Option<Timestamp>)> {
+        let query = async {
+            let grant = self.get_layout(&create_request(file)).await.ok()?;
+            let stats = self.collect_stats(&grant).await?;
+            Some((
+                grant.capability.generation,
+                stats.iter().filter_map(|stat| stat.attributes.modification_time).max(),
+            ))
+        };
+        self.runtime.run_with_timeout(MAX_WAIT, query).await.ok()?
     }
 
     /// Returns the data of `file` without copies and parities, or `None` unless all of its objects answer in time.

@@ -147,6 +147,12 @@ impl Leader {
         } else {
             require_condition(request.write_range.is_none(), FileError::AccessDenied)?;
         }
+        if request.write_range.is_some() {
+            let grant = self.grant_layout(request.clone(), GrantReason::Refresh).await?;
+            if !Box::pin(self.reset_times_before_write(request.file, &grant)).await? {
+                return Ok(grant);
+            }
+        }
         self.grant_layout(request, GrantReason::Refresh).await
     }
 

@@ -23,6 +23,7 @@ use stripefs_runtime::Runtime;
 use super::Replica;
 use super::backups::Snapshots;
 use super::barrier_pauses::BarrierPauses;
+use super::clock::ClusterClock;
 use super::deadlines::Deadlines;
 use super::leases::{Conflicts, Leases};
 use super::point_reads::PointReads;
@@ -47,6 +48,7 @@ pub(super) struct Leader {
     pub store: Arc<dyn ReplicatedStore>,
     pub transport: Arc<dyn Transport>,
     pub term: u64,
+    pub clock: ClusterClock,
     pub start_time: BootTime,
     pub server_versions: ServerVersions,
     pub capability_key: CapabilityKey,
@@ -151,10 +153,10 @@ impl Leader {
             None if !options.starts_unfinalized => ClusterVersion::CURRENT,
             stored_version => stored_version.unwrap_or_default().max(ClusterVersion::PREVIOUS),
         };
+        let clock = replica.clock_observer.continue_clock(runtime, store).await;
         let change = Change::BeginTerm { root: options.root_directory, new_key: generate_key(runtime) };
         let key: CapabilityKey =
-            commit_command(&**store, version, Command { term, time: runtime.get_wall_time(), change })
-                .await?;
+            commit_command(&**store, version, Command { term, time: clock.get_time(), change }).await?;
 
         // No command of an earlier term applies from here on, so this view has every inherited session.
         let view = store.get_view();
@@ -202,6 +204,7 @@ impl Leader {
             runtime,
             store,
             term,
+            clock,
             capability_key: key,
             controller,
             sessions,
@@ -284,7 +287,7 @@ impl Leader {
             ),
             None => None,
         };
-        let command = Command { term: self.term, time: self.runtime.get_wall_time(), change };
+        let command = Command { term: self.term, time: self.clock.get_time(), change };
         let result = self.propose_before_deadline(id, commit_command(&*self.store, version, command)).await;
         self.controller.notify_state_changed();
         result

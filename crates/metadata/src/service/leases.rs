@@ -95,6 +95,7 @@ impl Conflicts {
             | Change::ReleaseFiles(_)
             | Change::SweepRetentions | Change::UpdateOpenFiles(_) | Change::AdvanceSweepTimer(_) | Change::FenceWriters(_)
             | Change::EndLockWait(_)
+            | Change::RecordClock(_)
             | Change::RecordServerCredential(..)
             | Change::SweepClients { .. } => return None,
         };

@@ -24,7 +24,7 @@ impl Leader {
     pub async fn run_maintenance(&self, backup_schedule: Option<&BackupSchedule>) {
         join5(
             join(self.expire_sessions(), self.trim_open_files()),
-            join(self.maintain_quotas(), self.reset_times_after_seals()),
+            join(self.maintain_quotas(), self.maintain_clock()),
             self.delete_orphans(),
             self.sweep_clients(),
             self.run_periodic_backups(backup_schedule),

@@ -5,10 +5,11 @@ mod admission;
 mod backups;
 mod barrier_check;
 mod barrier_pauses;
+mod clock;
 mod deadlines;
 mod dispatch;
 mod file_locks;
-mod future_times;
+mod file_times;
 mod grants;
 mod leader;
 mod leases;
@@ -35,7 +36,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{AbortHandle, abortable, select};
+use clock::ClockObserver;
+use futures::future::{AbortHandle, abortable, join, select};
 use leader::Leader;
 pub(crate) use leader::generate_key;
 use parking_lot::Mutex;
@@ -73,6 +75,7 @@ struct Replica {
     leader: Mutex<Option<Result<Arc<Leader>, MetadataError>>>,
     leader_signal: Notify,
     term_end_signal: Notify,
+    clock_observer: ClockObserver,
 }
 
 /// Stops the term's leader when the term ends or the service stops.
@@ -96,10 +99,18 @@ impl MetadataService {
         store: Arc<dyn ReplicatedStore>,
         options: MetadataOptions,
     ) -> Arc<Self> {
-        let (leader, leader_signal, term_end_signal) = Default::default();
-        let replica =
-            Arc::new(Replica { runtime, transport, store, options, leader, leader_signal, term_end_signal });
-        let (task, supervisor) = abortable(replica.clone().follow_leadership());
+        let (leader, leader_signal, term_end_signal, clock_observer) = Default::default();
+        let replica = Arc::new(Replica {
+            runtime,
+            transport,
+            store,
+            options,
+            leader,
+            leader_signal,
+            term_end_signal,
+            clock_observer,
+        });
+        let (task, supervisor) = abortable(replica.clone().run_tasks());
         replica.runtime.spawn(async { task.await.unwrap_or_default() });
         Arc::new(Self { replica, supervisor })
     }
@@ -129,7 +140,11 @@ impl Drop for MetadataService {
 }
 
 impl Replica {
-    async fn follow_leadership(self: Arc<Self>) {
+    async fn run_tasks(self: Arc<Self>) {
+        join(self.follow_leadership(), self.clock_observer.follow_clock(&self.runtime, &self.store)).await;
+    }
+
+    async fn follow_leadership(&self) {
         loop {
             let term = self.store.get_leader_term().ok();
             let change = self.store.wait_for_leader_change(term);

@@ -97,7 +97,7 @@ impl Leader {
         let renewal = self.with_sessions(|table| table.answer_renewal(request.session))?;
         Ok(Renewal {
             quota_revision: self.quotas.get_revision(),
-            wall_time: Some(self.runtime.get_wall_time()),
+            wall_time: Some(self.clock.get_time()),
             ..renewal
         })
     }

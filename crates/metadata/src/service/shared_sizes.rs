@@ -69,7 +69,7 @@ impl Leader {
                 Ok(totals) => {
                     let completed = totals.complete_attributes(attributes.clone());
                     // Otherwise the client's own query resets the times.
-                    if !completed.change_time.is_in_future(self.runtime.get_wall_time()) {
+                    if !completed.change_time.is_in_future(self.clock.get_time()) {
                         *attributes = completed;
                     }
                 }

@@ -1,5 +1,6 @@
 //! The replicated state machine.
 
+pub(crate) mod clock;
 pub(crate) mod file_locks;
 pub(crate) mod lock_index;
 pub(crate) mod open_files;
@@ -116,6 +117,7 @@ pub(crate) enum Change {
     ResetTimes(ResetTimes),
     /// Raises the cluster version to the one in the command's first byte.
     FinalizeUpgrade,
+    RecordClock(clock::ClockRecord),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -213,6 +215,7 @@ impl Change {
             | Self::SweepRetentions
             | Self::FenceWriters(_)
             | Self::ResetTimes(_)
+            | Self::RecordClock(_)
             | Self::FinalizeUpgrade
             | Self::UpdateOpenFiles(_)
             | Self::AdvanceSweepTimer(_)
@@ -382,6 +385,10 @@ fn apply_change(
             encode_response(stripefs_controller_state::fence_writers(transaction, file))
         }
         Change::ResetTimes(request) => encode_response(namespace::reset_times(transaction, request, now)),
+        Change::RecordClock(record) => {
+            tables::CLOCK.put_row(transaction, &(), &record);
+            Ok(Bytes::new())
+        }
         Change::EndLockWait(_) => Ok(encode_value(&LockOutcome::Refused(FileError::WouldBlock)).into()),
         Change::RecordServerCredential(server, name) => {
             tables::SERVER_CREDENTIALS.put_row(transaction, &server, &name);

@@ -9,6 +9,7 @@ use stripefs_layout::{ClientId, FileId, ServerId, SessionId};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::FileLock;
 
+use super::clock::ClockRecord;
 use super::lock_index::{ClassKey, OwnerKey};
 use super::replies::{ClientRecord, Reply};
 use super::retentions::RetentionRecord;
@@ -56,6 +57,7 @@ pub(crate) const LOCK_CLASSES: Table<FileId, BTreeMap<u16, u32>> = Table::new(32
 pub(crate) const SESSION_LOCK_COUNTS: Table<(SessionId, FileId), u32> = Table::new(33);
 /// The name in the credential with which each storage server last registered.
 pub(crate) const SERVER_CREDENTIALS: Table<ServerId, String> = Table::new(34);
+pub(crate) const CLOCK: Table<(), ClockRecord> = Table::new(45);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Counters {

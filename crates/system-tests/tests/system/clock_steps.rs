@@ -1,8 +1,12 @@
 //! A file's times after a step back of the wall clock.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stripefs_client::*;
+use stripefs_metadata::MetadataOptions;
+use stripefs_protocol::metadata::{FinalizeUpgrade, MetadataRequest, SessionRequest};
+use stripefs_runtime::Environment;
 
 use crate::fixture::*;
 
@@ -121,9 +125,7 @@ async fn a_write_to_another_object_after_a_small_step_changes_the_time() {
     assert!(advances_times_after_small_step(UNIT, false).await);
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the write has kept the times")]
 async fn another_clients_write_to_another_object_after_a_small_step_changes_the_time() {
     assert!(advances_times_after_small_step(UNIT, true).await, "the write has kept the times");
 }
@@ -146,4 +148,151 @@ async fn a_write_changes_the_times_without_a_stat_before_the_clock_catches_up() 
             "offset={offset}"
         );
     }
+}
+
+/// Continues with a leader whose wall clock is `offset_seconds` ahead. Only committed state outlasts a term.
+async fn change_leader(cluster: &Cluster, offset_seconds: i64) {
+    cluster.consensus.set_leader(None, Default::default());
+    sleep_seconds(1).await;
+    cluster.environment.set_wall_offset(offset_seconds as _);
+    cluster.consensus.set_leader(Some(0), Default::default());
+}
+
+async fn change_mode(client: &Client, file: FileId) -> Attributes {
+    let changes = AttributeChanges { mode: Some(0o700), ..Default::default() };
+    client.set_attributes(ROOT, file, changes, false).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chmod_just_after_a_small_step_advances_the_change_time() {
+    let (cluster, client, file) = write_in_future(false).await;
+    let old = change_mode(&client, file.get_id()).await;
+    cluster.environment.set_wall_offset((STEP_SECONDS - 1) as _);
+    assert!(change_mode(&client, old.file).await.change_time > old.change_time);
+}
+
+#[tokio::test(start_paused = true)]
+async fn times_advance_after_a_change_to_a_leader_whose_clock_is_behind() {
+    // The write is up to 9 s after the last record of the clock.
+    for delay_seconds in 0..10 {
+        let (cluster, _client, file) = write_in_future(false).await;
+        sleep_seconds(delay_seconds).await;
+        file.write_at(0, create_data(2, 1)).await.unwrap();
+        let old = file.get_attributes().await.unwrap();
+        change_leader(&cluster, STEP_SECONDS - 15).await;
+        let (other_client, _) = cluster.start_client(WaitPolicy::Timeout);
+        open_striped(&other_client, 3).await.write_at(UNIT, create_data(3, 1)).await.unwrap();
+        let new = file.get_attributes().await.unwrap();
+        assert!(new.modification_time > old.modification_time, "from {old:?} to {new:?}");
+        assert!(change_mode(&other_client, old.file).await.change_time > new.change_time);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_clock_returns_to_the_wall_time_after_a_small_step() {
+    let (cluster, client, _file) = write_in_future(false).await;
+    cluster.environment.set_wall_offset((STEP_SECONDS - 2) as _);
+    sleep_seconds(420).await;
+    let change_time = change_mode(&client, FileId::ROOT).await.change_time;
+    assert!(change_time <= cluster.environment.get_wall_time(), "{change_time:?}");
+}
+
+/// Writes once to the third object through another client, and returns after the clock has caught up.
+async fn write_and_wait(cluster: &Cluster) {
+    sleep_seconds(10).await;
+    let (file, _) = cluster.open_file().await;
+    file.write_at(2 * UNIT, create_data(2, 1)).await.unwrap();
+    sleep_seconds(SEAL_SECONDS).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_after_a_large_step_changes_the_times_without_a_stat() {
+    for changes_leader in [false, true] {
+        let (cluster, _client, file) = write_in_future(false).await;
+        let old = file.get_attributes().await.unwrap();
+        if changes_leader {
+            change_leader(&cluster, STEP_SECONDS - 60).await;
+        } else {
+            cluster.environment.set_wall_offset((STEP_SECONDS - 60) as _);
+        }
+        write_and_wait(&cluster).await;
+        let new = file.get_attributes().await.unwrap();
+        assert!(
+            new.modification_time != old.modification_time && new.change_time != old.change_time,
+            "{new:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_next_leader_finishes_the_resets_of_a_step() {
+    let (cluster, _client, file) = write_in_future(false).await;
+    let old = file.get_attributes().await.unwrap();
+    let unblock_calls = Vec::from_iter((1..=4).map(|host| cluster.block_port(get_address(host), true)));
+    cluster.environment.set_wall_offset((STEP_SECONDS - 60) as _);
+    sleep_seconds(5).await;
+    change_leader(&cluster, STEP_SECONDS - 60).await;
+    unblock_calls.into_iter().for_each(|unblock| unblock());
+    write_and_wait(&cluster).await;
+    assert_ne!(file.get_attributes().await.unwrap().modification_time, old.modification_time);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_step_keeps_a_modification_time_that_a_program_has_set() {
+    let (cluster, client, file) = write_in_future(false).await;
+    let time = Timestamp { seconds: STEP_SECONDS - 5, nanoseconds: 7 };
+    let changes = AttributeChanges { modification_time: Some(TimeChange::At(time)), ..Default::default() };
+    client.set_attributes(ROOT, file.get_id(), changes, true).await.unwrap();
+    correct_clock(&cluster).await;
+    let attributes = file.get_attributes().await.unwrap();
+    assert_eq!(attributes.modification_time, time);
+    assert!(attributes.change_time.seconds < STEP_SECONDS, "{attributes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_replaces_the_future_times_of_version_4() {
+    for (is_sealed, is_finalized) in [(false, false), (false, true), (true, false), (true, true)] {
+        let options = MetadataOptions { starts_unfinalized: true, ..Default::default() };
+        let cluster = Cluster::start_with(options, |_, _| {}).await;
+        cluster.environment.set_wall_offset(STEP_SECONDS as _);
+        let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+        let mut file = open_striped(&client, 3).await;
+        file.write_at(0, create_data(1, 2 * UNIT)).await.unwrap();
+        assert!(file.get_attributes().await.unwrap().modification_time.seconds >= STEP_SECONDS);
+        if is_sealed {
+            file.close().await.unwrap();
+            sleep_seconds(SEAL_SECONDS).await;
+        }
+        // Version 4 has no record of the clock, so this leader knows of no step.
+        change_leader(&cluster, 0).await;
+        sleep_seconds(20).await;
+        if is_finalized {
+            client.get_administration().call(FinalizeUpgrade).await.unwrap();
+        }
+        if is_sealed {
+            file = open_striped(&client, 3).await;
+        }
+        file.write_at(2 * UNIT, create_data(2, 1)).await.unwrap();
+        if is_sealed {
+            file.close().await.unwrap();
+            sleep_seconds(SEAL_SECONDS).await;
+        }
+        assert_current_times(&client.get_attributes(file.get_id()).await.unwrap());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_before_the_first_renewal_advances_the_time() {
+    let (cluster, _client, file) = write_in_future(false).await;
+    let old = file.get_attributes().await.unwrap();
+    cluster.environment.set_wall_offset((STEP_SECONDS - 10) as _);
+    let (other_client, link) = cluster.start_client(WaitPolicy::Timeout);
+    link.set_interceptor(|request| match request {
+        Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_))) => {
+            Fault::DelayReply(Duration::from_millis(200))
+        }
+        _ => Fault::None,
+    });
+    open_striped(&other_client, 3).await.write_at(2 * UNIT, create_data(2, 1)).await.unwrap();
+    assert!(file.get_attributes().await.unwrap().modification_time > old.modification_time);
 }
