@@ -77,6 +77,22 @@ impl Client {
         self.context.is_in_outage()
     }
 
+    /// Returns whether a call has recently kept failing to reach an object of an open file.
+    #[doc(hidden)]
+    pub fn is_file_in_outage(&self, file: FileId) -> bool {
+        let open_file = self.context.sessions.layout_locks.lock().get_file(file);
+        open_file.is_some_and(|open_file| open_file.is_in_outage())
+    }
+
+    /// Like [`Self::get_privileges`]. Before the finalization of version 5, the result has no `set_group_id`.
+    #[doc(hidden)]
+    pub async fn describe_privileges(&self, user: &User, file: FileId) -> Result<PrivilegeDetails> {
+        if self.context.get_cluster_version().is_current() {
+            return self.context.call_metadata(DescribePrivileges { user: user.clone(), file }).await;
+        }
+        Ok(PrivilegeDetails { privileges: self.get_privileges(user, file).await?, set_group_id: None })
+    }
+
     /// Waits for an outage of the metadata service, and then returns the exact size of an open file from its objects.
     #[doc(hidden)]
     pub async fn query_size_in_outage(&self, file: FileId) -> Option<u64> {

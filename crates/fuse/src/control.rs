@@ -37,6 +37,10 @@ const ARCHIVE_PREFIX: &str = "system.stripefs.archive.";
 const REFUSAL_PREFIX: &str = "system.stripefs.refusal.";
 const QUOTA_PREFIX: &str = "system.stripefs.quota.";
 const FIND_PREFIX: &str = "system.stripefs.find.";
+/// The mount answers these two without any server. The first has [`crate::MountOptions::format_fixed_options`] as text.
+pub(crate) const OPTIONS_ATTRIBUTE: &[u8] = b"system.stripefs.options";
+/// It is empty, and its request waits for the deferred pages.
+pub(crate) const SYNC_ATTRIBUTE: &[u8] = b"system.stripefs.sync";
 /// The kernel's `XATTR_SIZE_MAX`.
 const MAX_VALUE_SIZE: usize = 65_536;
 const PAGE_DATA_SIZE: usize = MAX_VALUE_SIZE - 64;
@@ -73,6 +77,18 @@ pub enum ControlError {
 /// Returns the ID of the file at `path`, and the cluster that it belongs to. Symbolic links are followed.
 pub fn get_file_identity(path: &Path) -> Result<FileIdentity, ControlError> {
     read_value(path, |page_index| read_attribute(path, &format!("{IDENTITY_PREFIX}{page_index}")))
+}
+
+/// Returns the options that a remount cannot change. A worker of version 4 answers with `EOPNOTSUPP`.
+pub fn get_fixed_options(mount_point: &Path) -> io::Result<String> {
+    let mut value = [0; 256];
+    let length = rustix::fs::getxattr(mount_point, OPTIONS_ATTRIBUTE, &mut value[..])?;
+    Ok(String::from_utf8_lossy(&value[..length]).into_owned())
+}
+
+/// Returns once the mount has stored all pages that the kernel has written back, for which `umount(2)` does not wait.
+pub fn wait_for_stored_pages(mount_point: &Path) -> io::Result<()> {
+    Ok(rustix::fs::getxattr(mount_point, SYNC_ATTRIBUTE, &mut [0; 1][..]).map(drop)?)
 }
 
 /// Returns a file's layout, or a directory's default for new files.

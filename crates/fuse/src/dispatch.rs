@@ -264,13 +264,13 @@ impl Filesystem for Dispatcher {
     }
 
     fn read(
-        &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64, length: u32, _: OpenFlags,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64, length: u32, flags: OpenFlags,
         lock_owner: Option<LockOwner>, reply: ReplyData,
     ) {
         // The kernel names a lock owner in every direct read.
         let fills_page_cache = lock_owner.is_none();
         run!(self, request, reply, RequestClass::Read, |file_system, caller| {
-            match file_system.read(caller, handle, offset, length as usize, fills_page_cache).await {
+            match file_system.read(caller, handle, offset, length as usize, fills_page_cache, flags.0 & libc::O_DIRECT != 0).await {
                 Err(Errno::EAGAIN) if !fills_page_cache => Err(file_system.choose_timeout_errno(caller, to_file_id(node)).await),
                 result => result,
             }

@@ -40,10 +40,6 @@ impl<T, R> HandleTable<T, R> {
         self.entries.read().get(&handle).map(|entry| entry.state.clone()).ok_or(Errno::EBADF)
     }
 
-    pub(crate) fn has_matching_handle(&self, predicate: impl Fn(&T) -> bool) -> bool {
-        self.entries.read().values().any(|entry| predicate(&entry.state))
-    }
-
     pub(crate) fn remove(&self, handle: FileHandle) -> Result<Arc<T>, Errno> {
         let entry = self.entries.write().remove(&handle);
         entry.map(|entry| entry.state).ok_or(Errno::EBADF)

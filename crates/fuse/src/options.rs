@@ -3,6 +3,7 @@
 use std::str::FromStr;
 
 use fuser::{Config, MountOption, SessionACL};
+use rustix::mount::MountFlags;
 use stripefs_client::WaitPolicy;
 
 /// The file system type is `fuse.stripefs`.
@@ -17,17 +18,20 @@ pub struct MountOptions {
     /// Calls fail with `EAGAIN` while their data is unreachable. See [`Self::get_wait_policy`].
     pub is_soft: bool,
     pub is_read_only: bool,
-    /// The default for root. Any other user needs `user_allow_other` in `/etc/fuse.conf`.
+    /// The default for root. Any other user's mount refuses it.
     pub allows_other_users: bool,
     pub allows_execution: bool,
     pub allows_set_id: bool,
     pub allows_devices: bool,
-    /// Processes whose descriptors the mount cannot read in `/proc` may open files. Their `io_uring` requests at the
-    /// offset -1 then repeat or overwrite data unnoticed, so it is off by default. Turn it on where the mount cannot
-    /// run as root in their PID namespace and no program uses that offset. See `journal/kernel-cache.md`.
+    /// Processes whose descriptors the mount cannot read in `/proc` may use it. Their `io_uring` requests at the
+    /// offset -1 then repeat or overwrite data unnoticed, and two racing renames can both succeed, so it is off by
+    /// default. Turn it on where the mount cannot run as root in their PID namespace, and no program depends on either.
+    /// See `journal/kernel-cache.md`.
     pub allows_uninspectable_callers: bool,
     /// `noresend` clears it, to test on any kernel how a worker is replaced before Linux 6.9.
     pub uses_resend: bool,
+    /// Is false on a mount that version 4 has created. See [`Self::SUPERVISOR_OPTION`].
+    pub has_current_supervisor: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,6 +53,7 @@ impl Default for MountOptions {
             allows_devices: false,
             allows_uninspectable_callers: false,
             uses_resend: true,
+            has_current_supervisor: false,
         }
     }
 }
@@ -69,6 +74,7 @@ impl FromStr for MountOptions {
                 "allow_other" | "noallow_other" => options.allows_other_users = option == "allow_other",
                 "noresend" => options.uses_resend = false,
                 "allow_uninspectable" => options.allows_uninspectable_callers = true,
+                Self::SUPERVISOR_OPTION => options.has_current_supervisor = true,
                 // Every mount already behaves as these request.
                 "" | "defaults" | "default_permissions" | "noatime" | "nodiratime" | "sync" | "dirsync" => {}
                 // These are addressed to mount(8), or only permit a weaker behaviour.
@@ -86,6 +92,39 @@ impl FromStr for MountOptions {
 }
 
 impl MountOptions {
+    /// The supervisor adds it for its workers. Those of version 4 ignore every option with this prefix.
+    pub const SUPERVISOR_OPTION: &str = "x-stripefs.supervisor";
+
+    /// Returns the flags of `mount(2)`, which a remount can change.
+    pub fn get_mount_flags(&self) -> MountFlags {
+        let mut flags = MountFlags::NOATIME;
+        flags.set(MountFlags::RDONLY, self.is_read_only);
+        flags.set(MountFlags::NOEXEC, !self.allows_execution);
+        flags.set(MountFlags::NOSUID, !self.allows_set_id);
+        flags.set(MountFlags::NODEV, !self.allows_devices);
+        flags
+    }
+
+    /// Returns the options that a remount cannot change.
+    pub fn format_fixed_options(&self) -> String {
+        let options = [
+            Some(if self.is_soft { "soft" } else { "hard" }),
+            Some(if self.allows_other_users { "allow_other" } else { "noallow_other" }),
+            self.allows_uninspectable_callers.then_some("allow_uninspectable"),
+            (!self.uses_resend).then_some("noresend"),
+            // Version 4 has made a read-only clone of the mount for the worker's own calls.
+            (self.is_read_only && !self.has_current_supervisor).then_some("ro"),
+        ];
+        Vec::from_iter(options.into_iter().flatten()).join(",")
+    }
+
+    /// Returns whether a mount with `fixed_options` can get the comma-separated `options` by a remount.
+    pub fn permits_remount(fixed_options: &str, options: &str) -> Result<bool, UnknownMountOption> {
+        let mut requested: Self = format!("{fixed_options},{options}").parse()?;
+        requested.is_read_only &= fixed_options.parse::<Self>()?.is_read_only;
+        Ok(requested.format_fixed_options() == fixed_options)
+    }
+
     /// Returns the policy with which the mount's client must be connected.
     pub fn get_wait_policy(&self) -> WaitPolicy {
         if self.is_soft { WaitPolicy::Timeout } else { WaitPolicy::Forever }
@@ -129,6 +168,18 @@ mod tests {
         };
         assert_eq!(options, expected);
         assert_eq!(options.get_wait_policy(), WaitPolicy::Timeout);
+    }
+
+    #[test]
+    fn remount_changes_only_the_flags_of_the_kernel() {
+        let permits_remount = |options: &str, new_options| {
+            let fixed_options = options.parse::<MountOptions>().unwrap().format_fixed_options();
+            MountOptions::permits_remount(&fixed_options, new_options).unwrap()
+        };
+        assert!(permits_remount("soft", "ro,noexec") && permits_remount("soft", "soft"));
+        assert!(!permits_remount("soft", "hard") && !permits_remount("", "allow_uninspectable"));
+        assert!(permits_remount(&format!("ro,{}", MountOptions::SUPERVISOR_OPTION), "rw"));
+        assert!(!permits_remount("ro", "rw") && permits_remount("ro", "ro,noexec"));
     }
 
     #[test]

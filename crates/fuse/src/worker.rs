@@ -152,9 +152,7 @@ impl Worker {
 
     /// Must precede the exit. The kernel takes these pages for stored, so an unmount does not wait for them.
     pub async fn wait_for_deferred_pages(&self) {
-        while crate::kernel_inode::count_deferred_pages() > 0 {
-            sleep(DRAIN_POLL_INTERVAL).await;
-        }
+        self.file_system.wait_for_deferred_pages().await;
     }
 
     /// Stops reading requests for good, and returns once this process is a [drained](Predecessor::Drained)

@@ -34,7 +34,7 @@ def repeat_stat(connection, directory):
 def check_claims(cluster):
     cluster.start_cluster("--servers", "3", "--mounts", "1")
     launcher = [] if IS_CONTROL else ["unshare", "--pid", "--fork"]
-    mounts = [cluster.mounts[0], start_mount(cluster, "container", "rw", launcher)[0]]
+    mounts = [cluster.mounts[0], start_mount(cluster, "container", "allow_uninspectable", launcher)[0]]
     os.mkdir(f"{mounts[0]}/queue")
     os.chmod(f"{mounts[0]}/queue", 0o777)
     for index in range(JOB_COUNT):

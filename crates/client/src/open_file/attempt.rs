@@ -10,7 +10,7 @@ use stripefs_protocol::Call;
 use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::metadata::{FileError, MetadataError, Route, RouteFailure};
 use stripefs_protocol::storage::{ObjectAccess, Read, StatObject, StorageError};
-use stripefs_protocol::timing::{NO_SPACE_TIMEOUT, SILENCE_TIMEOUT};
+use stripefs_protocol::timing::{NO_SPACE_TIMEOUT, SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::{CallError, Lane, RpcError, Transfer};
 
 use super::OpenFile;
@@ -334,10 +334,18 @@ impl OpenFile {
         Ok(())
     }
 
+    pub(crate) fn is_in_outage(&self) -> bool {
+        let now = self.context.runtime.get_boot_time();
+        self.refresh.lock().unreachable_time.is_some_and(|time| now - time < UNREACHABLE_TIMEOUT)
+    }
+
     fn record_failure(&self, retry: &mut Retry, object: ObjectId, error: &AttemptError) -> Result<()> {
         let refresh_error = self.refresh.lock().error.clone();
         if let Some(Error::File(FileError::StaleHandle | FileError::NotFound)) = refresh_error {
             return Err(FileError::StaleHandle.into());
+        }
+        if retry.get_unreachable_duration() >= SILENCE_TIMEOUT {
+            self.refresh.lock().unreachable_time = Some(self.context.runtime.get_boot_time());
         }
         self.context.record_failure(retry, || {
             let subject = format!("object {object} of file {}", self.id);

@@ -81,6 +81,8 @@ struct RefreshState {
     start_time: BootTime,
     /// The error of the last refresh.
     error: Option<Error>,
+    /// The last failure of a call that has found its object unreachable for `SILENCE_TIMEOUT` or longer.
+    unreachable_time: Option<BootTime>,
 }
 
 pub(crate) struct OpenFile {

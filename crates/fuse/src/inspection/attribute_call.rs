@@ -10,6 +10,7 @@ const SYS_REMOVEXATTRAT: libc::c_long = 466;
 pub(crate) enum AttributeCall {
     ChangeOwner,
     RemoveAttribute,
+    Other,
 }
 
 fn parse_line(line: &str) -> Option<AttributeCall> {
@@ -21,7 +22,7 @@ fn parse_line(line: &str) -> Option<AttributeCall> {
         libc::SYS_removexattr | libc::SYS_lremovexattr | libc::SYS_fremovexattr | SYS_REMOVEXATTRAT => {
             AttributeCall::RemoveAttribute
         }
-        _ => return None,
+        _ => AttributeCall::Other,
     };
     // In a 32-bit process these numbers are other calls, such as `truncate`.
     let stack_pointer = u64::from_str_radix(fields.nth_back(1)?.strip_prefix("0x")?, 16).ok()?;
@@ -29,7 +30,7 @@ fn parse_line(line: &str) -> Option<AttributeCall> {
 }
 
 impl Thread {
-    /// Returns `None` for any other call, and for a 32-bit or uninspectable process.
+    /// Returns `None` for a 32-bit or uninspectable process.
     pub(crate) async fn find_attribute_call(self) -> Option<AttributeCall> {
         read_call(self, SLEEP_TIMEOUT, parse_line).await
     }

@@ -40,7 +40,7 @@ use parking_lot::Mutex;
 use stripefs_client::{Attributes, Client, File, FileId, PageLease};
 use stripefs_handover::{Record, Store};
 use stripefs_layout::Generation;
-use stripefs_protocol::metadata::Privileges;
+use stripefs_protocol::metadata::PrivilegeDetails;
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::connection::{Connection, LOCK_ATTRIBUTE, is_own_thread};
@@ -98,7 +98,7 @@ pub(crate) struct KernelInode {
     /// The thread that has created the file, until its next attribute request.
     creator: Mutex<Option<u32>>,
     /// What a write by root does to the set-ID bits and capabilities, in the latest generation that had any.
-    pub(crate) privileges: Mutex<Option<(Generation, Privileges)>>,
+    pub(crate) privileges: Mutex<Option<(Generation, PrivilegeDetails)>>,
     pub(crate) has_had_locks: AtomicBool,
     /// The number of lock releases that are still running although their `close` has returned.
     pub(crate) pending_release_count: watch::Sender<usize>,
@@ -161,6 +161,10 @@ impl KernelInode {
 
     pub(crate) fn is_open(&self) -> bool {
         self.state.lock().has_handles()
+    }
+
+    pub(crate) fn has_been_inflated(&self) -> bool {
+        self.state.lock().has_been_inflated
     }
 
     async fn wait_for_true_size(&self) -> Result<()> {

@@ -228,7 +228,10 @@ impl SecretDirectory {
 
     /// Opens directories of this file system: the mount points of this process, and then the mount points and the
     /// directories of `threads`.
-    fn list_directories(&self, threads: impl Iterator<Item = Thread>) -> impl Iterator<Item = OwnedFd> {
+    pub(crate) fn list_directories(
+        &self,
+        threads: impl Iterator<Item = Thread>,
+    ) -> impl Iterator<Item = OwnedFd> {
         let thread_paths = threads.filter_map(Thread::find_directory).flat_map(|process| {
             let (root, working_directory) = (process.join("root"), process.join("cwd"));
             let mut paths = self.list_mount_points(&process.join("mountinfo"));
@@ -266,7 +269,7 @@ impl SecretDirectory {
     /// Stores the directory's descriptor, and returns whether it is in a clone of the mount.
     fn open_in_parent(&self, parent: OwnedFd) -> io::Result<bool> {
         let clone = open_tree(&parent, "", OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::AT_EMPTY_PATH);
-        let is_in_clone = clone.is_ok();
+        let is_in_clone = clone.as_ref().inspect(|clone| clear_read_only_flag(clone)).is_ok();
         let directory = rustix::fs::openat(clone.unwrap_or(parent), &self.name, OFlags::PATH, Mode::empty())?;
         let (descriptors, mut space) = ([directory.as_fd()], [MaybeUninit::uninit(); ANCILLARY_SIZE]);
         let mut ancillary = SendAncillaryBuffer::new(&mut space);
@@ -279,6 +282,17 @@ impl SecretDirectory {
         )?;
         Ok(is_in_clone)
     }
+}
+
+/// A remount changes the file system's flag, but not that of a clone. It has no effect before Linux 5.12.
+fn clear_read_only_flag(clone: &OwnedFd) {
+    let change =
+        libc::mount_attr { attr_set: 0, attr_clr: libc::MOUNT_ATTR_RDONLY, propagation: 0, userns_fd: 0 };
+    let (descriptor, size) = (clone.as_raw_fd(), size_of_val(&change));
+    // SAFETY: `change` has `size` bytes.
+    unsafe {
+        libc::syscall(libc::SYS_mount_setattr, descriptor, c"".as_ptr(), libc::AT_EMPTY_PATH, &change, size)
+    };
 }
 
 const ANCILLARY_SIZE: usize = rustix::cmsg_space!(ScmRights(1));

@@ -41,6 +41,7 @@ impl FileSystem {
         offset: u64,
         length: usize,
         fills_page_cache: bool,
+        is_direct: bool,
     ) -> Result<ByteChain> {
         let open_file = self.files.get(handle)?;
         if fills_page_cache {
@@ -54,7 +55,7 @@ impl FileSystem {
             .map(ByteChain::from);
         }
         let transfer = open_file.describe_transfer(Direction::Read, offset, length as u64);
-        let location = self.locate_transfer(caller, &open_file, transfer, false).await?;
+        let location = self.locate_transfer(caller, &open_file, transfer, is_direct).await?;
         open_file
             .inode
             .wait_for_deferred_pages(location.offset..location.offset.saturating_add(length as u64))

@@ -78,6 +78,11 @@ impl FileSystem {
                 let request = FindFiles { user: user.clone(), root: file, cursor, filter };
                 control::encode_entries(&Box::pin(self.client.find_files(request)).await.map_err(to_errno)?)
             }
+            None if name == control::OPTIONS_ATTRIBUTE => Ok(self.options.format_fixed_options().into()),
+            None if name == control::SYNC_ATTRIBUTE => {
+                self.wait_for_deferred_pages().await;
+                Ok(Bytes::new())
+            }
             None if is_unsupported(name) => Err(Errno::EOPNOTSUPP),
             None => {
                 let result = self.client.get_extended_attribute(user, file, name).await;

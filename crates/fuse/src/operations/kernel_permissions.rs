@@ -4,7 +4,7 @@
 //! may differ, the mount first repeats `statx` until the kernel has applied a reply.
 
 use std::io;
-use std::os::fd::BorrowedFd;
+use std::os::fd::OwnedFd;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,6 @@ use rustix::fs::{AtFlags, StatxFlags};
 use stripefs_client::{Attributes, FileId, FileKind};
 
 use super::FileSystem;
-use super::moved_directories::open_by_id;
 use crate::kernel_inode::is_own_thread;
 use crate::request::Caller;
 
@@ -101,8 +100,7 @@ impl KernelPermissions {
 }
 
 /// Returns the permissions of a reply that the kernel has applied.
-fn apply_permissions(mount: BorrowedFd, file: FileId, deadline: Instant) -> io::Result<Permissions> {
-    let descriptor = open_by_id(mount, file)?;
+fn apply_permissions(descriptor: OwnedFd, deadline: Instant) -> io::Result<Permissions> {
     let query_permissions = |flag| {
         let status = rustix::fs::statx(&descriptor, "", AtFlags::EMPTY_PATH | flag, StatxFlags::MODE)?;
         io::Result::Ok((status.stx_mode & 0o7777, status.stx_uid, status.stx_gid))
@@ -127,20 +125,16 @@ impl FileSystem {
     /// Precedes the reply to an attribute request, which may belong to a permission check.
     pub(super) async fn refresh_permissions(&self, caller: &Caller, attributes: &Attributes) {
         let (file, table) = (attributes.file, &self.kernel_permissions);
-        if table.record_reply(attributes)
-            || is_own_thread(caller.thread_id)
-            || !rustix::process::geteuid().is_root()
-        {
+        if table.record_reply(attributes) || is_own_thread(caller.thread_id) {
             return;
         }
         let _guard = table.get_refresh_lock(file).lock_owned().await;
         if table.record_reply(attributes) {
             return;
         }
-        let secret_directory = &self.context.connection.secret_directory;
-        let _reference = secret_directory.add_reference(caller.get_thread());
         let deadline = Instant::now() + REFRESH_TIMEOUT;
-        let refresh = secret_directory.run_call(move |mount| apply_permissions(mount, file, deadline));
+        let refresh =
+            self.run_with_inode(caller, attributes, move |inode| apply_permissions(inode, deadline));
         match Box::pin(tokio::time::timeout_at(deadline.into(), refresh)).await {
             Ok(Ok(permissions)) => table.set_permissions(file, Some(permissions)),
             result => {

@@ -52,11 +52,12 @@ async fn wait_for_pending_releases(open_file: &OpenFile, is_soft: bool) -> Resul
 /// Converts a range that the kernel has computed from an inflated size.
 async fn deflate_range(caller: &Caller, open_file: &OpenFile, request: LockRequest) -> Result<LockRequest> {
     let Range { start, end } = request.range;
-    if start <= MAX_FILE_SIZE {
+    if start <= MAX_FILE_SIZE || !open_file.inode.has_been_inflated() {
         return Ok(request);
     }
-    // If the mount cannot read the call, it takes a start near the inflated size for a relative one.
-    let relative_start = Box::pin(caller.get_thread().find_relative_lock_start()).await.unwrap_or(0);
+    // Only the call's `l_start` tells whether `start` is absolute.
+    let relative_start =
+        Box::pin(caller.get_thread().find_relative_lock_start()).await.ok_or(Errno::ENOLCK)?;
     let Some(origin_distance) = start.checked_sub_signed(relative_start).and_then(find_distance_from_end)
     else {
         return Ok(request);
@@ -75,7 +76,7 @@ impl FileSystem {
         request: LockRequest,
     ) -> Result<Option<FileLock>> {
         let open_file = self.files.get(handle)?;
-        wait_for_pending_releases(&open_file, self.is_soft).await?;
+        wait_for_pending_releases(&open_file, self.options.is_soft).await?;
         open_file
             .file
             .test_lock(deflate_range(caller, &open_file, request).await?)
@@ -94,7 +95,7 @@ impl FileSystem {
         let open_file = self.files.get(handle)?;
         let waits = waits && request.kind != LockKind::Unlock;
         let prepare_request = async {
-            wait_for_pending_releases(&open_file, self.is_soft).await?;
+            wait_for_pending_releases(&open_file, self.options.is_soft).await?;
             open_file.inode.has_had_locks.store(true, Ordering::SeqCst);
             let request = deflate_range(caller, &open_file, request).await?;
             if request.kind != LockKind::Exclusive {
@@ -108,7 +109,10 @@ impl FileSystem {
             // Without an outage the preparation ends, and a periodic signal would only restart it forever.
             loop {
                 tokio::time::sleep(OUTAGE_POLL_INTERVAL).await;
-                if self.client.is_in_outage() || open_file.inode.has_deferred_pages() {
+                if self.client.is_in_outage()
+                    || self.client.is_file_in_outage(open_file.file.get_id())
+                    || open_file.inode.has_deferred_pages()
+                {
                     return;
                 }
             }

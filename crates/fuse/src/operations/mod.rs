@@ -5,6 +5,7 @@ mod append;
 mod data;
 mod directory;
 mod extended_attributes;
+mod inode_descriptor;
 mod kernel_permissions;
 mod locks;
 mod moved_directories;
@@ -17,6 +18,7 @@ mod recovery;
 mod unfinished_requests;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::{Errno, FileAttr, FileHandle};
 use parking_lot::Mutex;
@@ -38,6 +40,8 @@ use crate::kernel_inode::{
 use crate::lock_waits::LockWaits;
 use crate::request::Caller;
 
+const DEFERRED_PAGE_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
 type Result<T> = std::result::Result<T, Errno>;
 
 pub(crate) struct FileSystem {
@@ -48,8 +52,7 @@ pub(crate) struct FileSystem {
     pub(crate) store: Store,
     pub(crate) lock_waits: LockWaits,
     context: Arc<Context>,
-    admits_uninspectable_callers: bool,
-    is_soft: bool,
+    options: MountOptions,
     refusal_log: position::RefusalLog,
     striping_refusals: extended_attributes::StripingRefusals,
     files: HandleTable<OpenFile, FileRecord>,
@@ -75,8 +78,7 @@ impl FileSystem {
             store: context.store.clone(),
             lock_waits: LockWaits::default(),
             context: Arc::new(context),
-            admits_uninspectable_callers: options.allows_uninspectable_callers,
-            is_soft: options.is_soft,
+            options: options.clone(),
             refusal_log: Default::default(),
             striping_refusals: Default::default(),
             files: HandleTable::default(),
@@ -158,6 +160,13 @@ impl FileSystem {
             inode.prepare_reply(attributes, may_block_own_calls).await?;
         }
         Ok(to_fuse_attributes(attributes))
+    }
+
+    /// Returns once the stores are durable whose write-backs the mount has answered early.
+    pub(crate) async fn wait_for_deferred_pages(&self) {
+        while crate::kernel_inode::count_deferred_pages() > 0 {
+            tokio::time::sleep(DEFERRED_PAGE_POLL_INTERVAL).await;
+        }
     }
 
     /// Answers the mount's own request for the kernel's inode lock.

@@ -154,6 +154,11 @@ impl FileSystem {
         is_own_thread(caller.thread_id).then_some(component.directory)
     }
 
+    /// Returns the parent and the name by which the kernel has found `directory`.
+    pub(super) fn find_kernel_entry(&self, directory: FileId) -> Option<(FileId, Box<[u8]>)> {
+        self.directory_entries.lock().entries.get(&directory).map(|entry| (entry.parent, entry.name.clone()))
+    }
+
     /// Precedes the reply to a rename, after which the kernel moves its entry without a lookup.
     pub(super) fn record_local_rename(&self, directory: FileId, parent: FileId, name: &[u8]) {
         if let Some(entry) = self.directory_entries.lock().entries.get_mut(&directory) {

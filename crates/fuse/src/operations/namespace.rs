@@ -1,9 +1,7 @@
 //! Changes of names and attributes that need more than one library call's arguments.
 
 use fuser::{Errno, FileAttr, FileHandle, RenameFlags};
-use stripefs_client::{
-    AttributeChanges, Attributes, Error, FileError, FileId, FileKind, RenameMode, TimeChange,
-};
+use stripefs_client::{AttributeChanges, Attributes, Error, FileError, FileId, RenameMode, TimeChange};
 use stripefs_layout::MAX_FILE_SIZE;
 
 use super::recent_lookups::Lookup;
@@ -23,8 +21,12 @@ impl FileSystem {
         if name == connection.secret_directory.get_name().as_bytes() {
             return self.get_attributes(caller, SECRET_DIRECTORY).await;
         } else if parent == SECRET_DIRECTORY {
+            if let Some(file) = self.parse_alias(name) {
+                return self.report_attributes(self.client.get_attributes(file).await).await;
+            }
             return Ok(to_fuse_attributes(&connection.resolve_own_name(name).ok_or(Errno::ENOENT)?));
         }
+        self.check_namespace(caller)?;
         // The kernel has just checked the search permission, with the caller's groups.
         let mut result = match self.client.find_cached_name((caller.uid, caller.gid), parent, name) {
             Some(result) => result,
@@ -50,6 +52,25 @@ impl FileSystem {
         self.prepare_reply(&attributes, !connection.secret_directory.is_open()).await
     }
 
+    /// Without a thread ID, `recent_lookups` cannot recognize a `rename` that the kernel would answer wrongly.
+    fn check_namespace(&self, caller: &Caller) -> Result<()> {
+        // The jobs on a mount that version 4 has created keep running when its worker is replaced.
+        if caller.thread_id != 0
+            || self.options.allows_uninspectable_callers
+            || !self.options.has_current_supervisor
+        {
+            return Ok(());
+        }
+        if self.refusal_log.is_due() {
+            tracing::warn!(
+                caller.uid,
+                "refused a process outside the mount's PID namespace; run the mount in the host's PID namespace, or \
+                 with -o allow_uninspectable"
+            );
+        }
+        Err(Errno::EPERM)
+    }
+
     pub(crate) async fn set_attributes(
         &self,
         caller: &Caller,
@@ -58,14 +79,7 @@ impl FileSystem {
         handle: Option<FileHandle>,
     ) -> Result<FileAttr> {
         if changes == AttributeChanges::default() {
-            // The kernel sends `chown(-1, -1)` without any field, and leaves the set-ID bits to the mount.
-            // It sends the same request after it has removed a capability for a change of the content.
-            let Attributes { kind, uid, mode, .. } =
-                self.client.get_attributes(file).await.map_err(to_errno)?;
-            changes.clears_privileges = kind == FileKind::Regular
-                && [0, uid].contains(&caller.uid)
-                && u32::from(mode) & (libc::S_ISUID | libc::S_ISGID) != 0
-                && (caller.uid != 0 || caller.get_thread().is_in_content_change().await != Some(true));
+            changes.clears_privileges = self.handle_empty_change(caller, file).await?;
         }
         let open_file = handle.and_then(|handle| self.files.get(handle).ok());
         let inode = self.acquire_inode(file);

@@ -3,6 +3,7 @@
 //! Such a request equals one with an explicit offset, and only the caller's submission entry tells them apart.
 
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
@@ -21,6 +22,18 @@ use crate::ring_position::Advance;
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// Bounds the threads that a handle remembers.
 const MAX_THREAD_COUNT: usize = 256;
+
+static ADVANCES_BUFFERED_POSITION: LazyLock<bool> = LazyLock::new(|| {
+    std::fs::read_to_string("/proc/sys/kernel/osrelease")
+        .is_ok_and(|release| advances_buffered_position(&release))
+});
+
+/// Returns whether the kernel `release` is known to advance the position of a descriptor without `O_DIRECT` itself.
+/// Red Hat backports FUSE changes to its kernels, so their numbers prove nothing.
+fn advances_buffered_position(release: &str) -> bool {
+    let mut numbers = release.split(['.', '-']).map(str::parse::<u32>);
+    matches!((numbers.next(), numbers.next()), (Some(Ok(6)), Some(Ok(1..=12)))) && !release.contains(".el")
+}
 
 #[derive(Default)]
 struct State {
@@ -233,7 +246,10 @@ impl Location {
 impl FileSystem {
     /// Fails if the mount could not notice that the caller uses the position, unless an option admits it.
     pub(super) fn check_caller(&self, caller: &Caller) -> Result<()> {
-        if self.admits_uninspectable_callers || caller.get_thread().is_inspectable() || !are_rings_enabled() {
+        if self.options.allows_uninspectable_callers
+            || caller.get_thread().is_inspectable()
+            || !are_rings_enabled()
+        {
             return Ok(());
         }
         if self.refusal_log.is_due() {
@@ -250,7 +266,7 @@ impl FileSystem {
     /// Returns the errno of a direct read or write that has failed with `EAGAIN`. `io_uring` would repeat it without
     /// limit, although an append that has timed out may be stored.
     pub(crate) async fn choose_timeout_errno(&self, caller: &Caller, file: FileId) -> Errno {
-        if self.is_soft && Box::pin(caller.get_thread().may_use_ring(file)).await {
+        if self.options.is_soft && Box::pin(caller.get_thread().may_use_ring(file)).await {
             Errno::ETIMEDOUT
         } else {
             Errno::EAGAIN
@@ -262,12 +278,24 @@ impl FileSystem {
         caller: &Caller,
         open_file: &OpenFile,
         transfer: Transfer,
-        is_direct_write: bool,
+        is_direct: bool,
     ) -> Result<Location> {
         let thread = caller.get_thread();
         let mut location = Location { offset: transfer.offset, is_inspected: false, advance: None };
         let main_thread = open_file.transfers.find_main_thread(thread);
-        let suspicion = open_file.transfers.find_suspicion(thread, transfer.offset, is_direct_write);
+        let needs_inspection = match (is_direct, transfer.direction) {
+            (false, _) => !*ADVANCES_BUFFERED_POSITION,
+            // A local file system advances the position after an extending write, but not after a read.
+            (true, Direction::Write) => true,
+            (true, Direction::Read) => open_file.transfers.0.lock().has_used_position,
+        };
+        let suspicion = if needs_inspection {
+            let is_direct_write = is_direct && transfer.direction == Direction::Write;
+            open_file.transfers.find_suspicion(thread, transfer.offset, is_direct_write)
+        } else {
+            open_file.transfers.record_thread(thread, main_thread);
+            None
+        };
         if let Some(main_thread) = main_thread {
             caller.set_process(main_thread);
         }
@@ -285,7 +313,7 @@ impl FileSystem {
             let is_assumed = is_write && state.assumed_offset == Some(transfer.offset);
             if matches!(source, OffsetSource::UnreadableEntry | OffsetSource::AioOrUnreadableEntry)
                 && is_write
-                && !self.admits_uninspectable_callers
+                && !self.options.allows_uninspectable_callers
             {
                 state.assumed_offset = Some(transfer.offset);
             }
@@ -304,11 +332,11 @@ impl FileSystem {
             }
             OffsetSource::UninspectableCaller => {
                 // Its next request must be refused too.
-                open_file.transfers.0.lock().has_used_position = !self.admits_uninspectable_callers;
+                open_file.transfers.0.lock().has_used_position = !self.options.allows_uninspectable_callers;
                 return self.check_caller(caller).map(|()| location);
             }
             OffsetSource::UnreadableEntry
-                if self.admits_uninspectable_callers || has_only_explicit_offsets =>
+                if self.options.allows_uninspectable_callers || has_only_explicit_offsets =>
             {
                 return Ok(location);
             }
@@ -352,7 +380,7 @@ impl FileSystem {
 pub(super) struct RefusalLog(Mutex<Option<Instant>>);
 
 impl RefusalLog {
-    fn is_due(&self) -> bool {
+    pub(super) fn is_due(&self) -> bool {
         let mut last_time = self.0.lock();
         let is_due = last_time.is_none_or(|time| time.elapsed() >= LOG_INTERVAL);
         if is_due {
@@ -365,6 +393,16 @@ impl RefusalLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_known_kernels_are_trusted_with_the_position() {
+        for release in ["6.1.0-50-amd64\n", "6.8.0-31-generic\n", "6.12.117+deb13-amd64\n"] {
+            assert!(advances_buffered_position(release), "{release}");
+        }
+        for release in ["6.13.0\n", "7.3-amd64\n", "6.12.0-55.el10.x86_64\n", "5.14.0\n", ""] {
+            assert!(!advances_buffered_position(release), "{release}");
+        }
+    }
 
     #[test]
     fn reused_thread_id_belongs_to_its_new_process() {

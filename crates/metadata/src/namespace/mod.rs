@@ -31,7 +31,7 @@ pub(crate) use future_times::reset_times;
 pub(crate) use inode::{Inode, find_inode, get_inode};
 pub(crate) use lease_queries::{LeaseCandidate, list_lease_candidates, read_candidate};
 pub(crate) use permissions::WRITE;
-pub(crate) use privileges::{get_privileges, has_privileges};
+pub(crate) use privileges::{describe_privileges, get_privileges, has_privileges};
 pub(crate) use queries::{
     check_access, check_open, describe_file, get_directory_striping, get_path, get_path_suffix,
     get_regular_file, list_ancestors, look_up_name, read_directory, read_link,

@@ -59,6 +59,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | Namespace::ReplaceDirectory(ReplaceDirectory(Rename { user, .. }, _))
             | Namespace::FindFiles(FindFiles { user, .. })
             | Namespace::GetPrivileges(GetPrivileges { user, .. })
+            | Namespace::DescribePrivileges(DescribePrivileges { user, .. })
             | Namespace::ListAncestors(ListAncestors { user, .. })
             | Namespace::GetQuotas(GetQuotas { user, .. })
             | Namespace::ReadDirectory(ReadDirectory { user, .. })

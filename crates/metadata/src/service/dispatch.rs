@@ -151,6 +151,9 @@ impl Leader {
                 encode_response::<GetAttributes>(self.fall_back_to_replaced_file(file, result, answer)?)
             }
             Request::GetPrivileges(request) => self.answer_query(request, namespace::get_privileges).await?,
+            Request::DescribePrivileges(request) => {
+                self.answer_query(request, namespace::describe_privileges).await?
+            }
             Request::ListAncestors(request) => self.answer_query(request, namespace::list_ancestors).await?,
             Request::CheckAccess(request) => self.answer_query(request, namespace::check_access).await?,
             Request::ReadLink(ReadLink { file }) => {

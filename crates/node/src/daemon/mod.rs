@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub use metadata::{format_metadata_replica, run_metadata_replica};
-pub use mount::{CLEANER_NAME, FUSE_UNAVAILABLE_MESSAGE, run_cleaner, run_mount};
+pub use mount::{CLEANER_NAME, FUSE_UNAVAILABLE_MESSAGE, abort_connections, run_cleaner, run_mount};
 pub use storage::run_storage_server;
 use stripefs_rpc::{Credential, Role};
 use stripefs_runtime::Runtime;

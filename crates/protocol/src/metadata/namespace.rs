@@ -39,6 +39,7 @@ define_requests! {
         RemoveDirectory => (),
         ReplaceDirectory => (),
         ListAncestors => Vec<(FileId, Name)>,
+        DescribePrivileges => PrivilegeDetails,
     }
 }
 
@@ -173,6 +174,27 @@ pub enum Privileges {
     Absent,
     Kept,
     Cleared,
+}
+
+/// Extends [`GetPrivileges`] since version 5.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DescribePrivileges {
+    pub user: User,
+    pub file: FileId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrivilegeDetails {
+    pub privileges: Privileges,
+    pub set_group_id: Option<SetGroupId>,
+}
+
+/// A set-group-ID bit. Without group execute permission, only a write from outside the group clears it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetGroupId {
+    pub gid: u32,
+    /// The request's user is in the group, or is root and not squashed.
+    pub is_user_exempt: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

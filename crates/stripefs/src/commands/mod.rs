@@ -177,8 +177,8 @@ pub fn run_program() -> ! {
 /// Returns the exit status.
 fn run_arguments() -> u8 {
     let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
-    if program.ends_with(mount_helper::PROGRAM_NAME) {
-        return mount_helper::run_mount_helper();
+    if let Some(status) = mount_helper::run_helper(&program) {
+        return status;
     }
     match run_command(&Arguments::command().get_matches()) {
         Ok(()) => 0,

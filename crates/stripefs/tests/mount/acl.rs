@@ -137,3 +137,35 @@ fn write_clears_a_set_group_id_bit_that_an_acl_has_made_effective() {
     file.write_all(b"new").unwrap();
     assert_eq!(get_mode(&path), 0o770);
 }
+
+#[test]
+fn permission_check_uses_the_new_mode_on_the_mount_of_an_ordinary_user() {
+    let cluster = start_cluster(1);
+    let mount = ExtraMount::start_as_user(&cluster, USER);
+    fs::set_permissions(cluster.get_directory(), Permissions::from_mode(0o755)).unwrap();
+    fs::create_dir_all(cluster.get_path(0, "parent/directory")).unwrap();
+    fs::write(cluster.get_path(0, "parent/file"), "").unwrap();
+    for name in ["parent/directory", "parent/file"] {
+        let path = mount.get_path().join(name);
+        let run_on_mount = |call: &(dyn Fn() -> bool + Sync)| run_as_user(USER, &[], Path::new("/"), call);
+        std::thread::scope(|scope| {
+            let checker = scope.spawn(|| {
+                // Only an open that succeeds invalidates the inode.
+                for mode in [[0o757, 0o755]; 500].concat().into_iter().chain([0o757, 0o700]) {
+                    fs::set_permissions(cluster.get_path(0, name), Permissions::from_mode(mode)).unwrap();
+                    let is_writable =
+                        run_on_mount(&|| rustix::fs::access(&path, rustix::fs::Access::WRITE_OK).is_ok());
+                    assert_eq!(is_writable, mode == 0o757, "{name}");
+                }
+            });
+            run_in_parallel(2, |_| {
+                run_on_mount(&|| {
+                    while !checker.is_finished() {
+                        drop(File::open(&path));
+                    }
+                    true
+                });
+            });
+        });
+    }
+}

@@ -203,6 +203,24 @@ fn signal_ends_a_lock_wait_behind_a_release_in_a_metadata_outage() {
 }
 
 #[test]
+fn signal_ends_the_wait_for_a_shared_lock_in_a_storage_outage() {
+    crate::workers::run_with_mounts(1, "defaults", |cluster| {
+        let [file, locked_file] = [0, 0].map(|mount_index| cluster.open_file(mount_index, "file"));
+        file.write_all_at(&[1; MIB], 0).unwrap();
+        let mapping = Mapping::new(&file, MIB);
+        mapping.store_byte(0, 2);
+        let pause = pause_storage_servers(cluster);
+        let waiter = spawn_blocked_thread(libc::SYS_flock, move || {
+            (flock(&locked_file, FlockOperation::LockShared), locked_file)
+        });
+        interrupt_thread(waiter.id);
+        wait_until("the wait ends", || waiter.handle.is_finished());
+        drop(pause);
+        assert_eq!(get_errno(waiter.handle.join().unwrap().0), libc::EINTR);
+    });
+}
+
+#[test]
 fn signal_does_not_restart_the_write_back_before_a_shared_lock() {
     const LENGTH: usize = 40 * MIB;
     let server = ServerOptions { bandwidth_limit: Some("16".parse().unwrap()), ..ServerOptions::default() };

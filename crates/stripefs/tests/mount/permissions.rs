@@ -313,12 +313,12 @@ fn stranger_clears_privileges_by_ftruncate_but_not_by_chown() {
 }
 
 /// Returns the mode, and whether the file has a capability.
-fn get_privileges(path: &Path) -> (u32, bool) {
+pub fn get_privileges(path: &Path) -> (u32, bool) {
     let has_capability = rustix::fs::getxattr(path, "security.capability", &mut [0; 64]).is_ok();
     (fs::metadata(path).unwrap().mode() & 0o7777, has_capability)
 }
 
-fn set_privileges(path: &Path, mode: u32) {
+pub fn set_privileges(path: &Path, mode: u32) {
     set_mode(path, mode);
     rustix::fs::setxattr(path, "security.capability", &CAPABILITIES, XattrFlags::empty()).unwrap();
 }
@@ -361,6 +361,9 @@ fn squashed_root_removes_a_capability_only_by_a_change_of_content() {
         change(&squashed_path);
         assert_eq!(get_privileges(&path), (0o777, false));
     }
+    set_mode(&path, 0o6777);
+    _ = chown(&squashed_path, None, None);
+    assert_eq!(get_privileges(&path), (0o6777, false));
 }
 
 #[test]
@@ -377,6 +380,24 @@ fn only_a_write_from_outside_the_group_clears_a_set_group_id_bit_without_execute
             [(0, &[], mode), (OWNER, &[GROUP], 0o2666), (GROUP, &[], 0o2666), (STRANGER, &[], 0o666)];
         for (id, groups, expected_mode) in writers {
             run_as_user(id, groups, &local, || file.write_all_at(b"x", 0)).unwrap();
+            assert_eq!(get_privileges(&path), (expected_mode, false), "user {id}");
+        }
+    }
+}
+
+#[test]
+fn write_from_outside_the_group_clears_a_later_set_group_id_bit_without_execute_permission() {
+    let cluster = start_squashing_cluster(1, "defaults");
+    let administrator_mount = ExtraMount::start(&cluster, "defaults");
+    let path = administrator_mount.get_path().join("file");
+    fs::write(&path, "data").unwrap();
+    chown(&path, None, Some(GROUP)).unwrap();
+    set_mode(&path, 0o666);
+    let file = cluster.open_file(0, "file");
+    for outsider_id in [STRANGER, 0] {
+        set_mode(&path, 0o2666);
+        for (id, expected_mode) in [(GROUP, 0o2666), (outsider_id, 0o666)] {
+            run_as_user(id, &[], Path::new("/"), || file.write_all_at(b"x", 0)).unwrap();
             assert_eq!(get_privileges(&path), (expected_mode, false), "user {id}");
         }
     }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::thread;
 
 use rustix::mount::{UnmountFlags, unmount};
-use stripefs_fuse::control::get_file_identity;
+use stripefs_fuse::control::{ControlError, get_file_identity};
 use stripefs_local::{ClusterOptions, NodeKind, NodeName};
 use stripefs_node::configuration::Configuration;
 
@@ -159,7 +159,16 @@ impl ExtraMount {
         Self::start_with_wrapper(cluster, options, &["unshare", "--pid", "--kill-child"])
     }
 
-    fn start_with_wrapper(cluster: &TestCluster, options: &str, wrapper: &[&str]) -> Self {
+    /// Starts the mount as the user `id`, who cannot open an inode by its ID.
+    pub fn start_as_user(cluster: &TestCluster, id: u32) -> Self {
+        let capabilities = "+sys_admin,+dac_override";
+        let wrapper = format!(
+            "setpriv --reuid={id} --regid={id} --clear-groups --inh-caps={capabilities} --ambient-caps={capabilities}"
+        );
+        Self::start_with_wrapper(cluster, "rw", &Vec::from_iter(wrapper.split(' ')))
+    }
+
+    pub fn start_with_wrapper(cluster: &TestCluster, options: &str, wrapper: &[&str]) -> Self {
         let path = cluster.get_directory().join(format!("mount-{options}"));
         fs::create_dir(&path).unwrap();
         let mut command = cluster.build_command(&format!("mount -o {options}"));
@@ -172,13 +181,42 @@ impl ExtraMount {
         let mut mount = Self { process: command.arg(&path).stderr(log).spawn().unwrap(), path };
         wait_until("the mount answers", || {
             assert_eq!(mount.process.try_wait().unwrap(), None, "the mount has exited");
-            get_file_identity(&mount.path).is_ok()
+            match get_file_identity(&mount.path) {
+                // The mount admits only its own user.
+                Err(ControlError::Io { error, .. }) => error.kind() == std::io::ErrorKind::PermissionDenied,
+                result => result.is_ok(),
+            }
         });
         mount
     }
 
     pub fn get_path(&self) -> &Path {
         &self.path
+    }
+
+    pub fn get_process_id(&self) -> u32 {
+        self.process.id()
+    }
+
+    /// Returns the ID of the supervisor's descendant whose name starts with `name`.
+    pub fn find_child_id(&self, name: &str) -> u32 {
+        // Each has the ID, the name and the parent's ID.
+        let processes = Vec::from_iter(fs::read_dir("/proc").unwrap().filter_map(|entry| {
+            let line = fs::read_to_string(entry.ok()?.path().join("stat")).ok()?;
+            let ((id, name), fields) =
+                line.rsplit_once(") ").and_then(|(head, tail)| Some((head.split_once(" (")?, tail)))?;
+            Some((id.parse::<u32>().ok()?, name.to_owned(), fields.split(' ').nth(1)?.parse::<u32>().ok()?))
+        }));
+        let mut parent_ids = vec![self.process.id()];
+        loop {
+            let parent_id = parent_ids.pop().expect("the mount has no such process");
+            for (id, child_name, _) in processes.iter().filter(|process| process.2 == parent_id) {
+                if child_name.starts_with(name) {
+                    return *id;
+                }
+                parent_ids.push(*id);
+            }
+        }
     }
 
     pub fn unmount_externally(mut self) -> ExitStatus {
@@ -194,6 +232,11 @@ impl Drop for ExtraMount {
         self.process.kill().unwrap();
         self.process.wait().unwrap();
     }
+}
+
+pub fn send_signal(process_id: u32, signal: i32) {
+    // SAFETY: the call has no preconditions.
+    assert_eq!(unsafe { libc::kill(process_id as i32, signal) }, 0);
 }
 
 /// Opens a file for reading and writing, and creates it if it is missing.

@@ -136,6 +136,8 @@ pub(super) struct CacheState {
     size: Bounds,
     permissions: Option<Permissions>,
     is_inflated: bool,
+    /// The kernel may have computed an offset from an inflated size, at any time since the file was opened.
+    pub(super) has_been_inflated: bool,
     can_inflate: bool,
     /// The kernel's size may be anything, until a refresh or a forced reply.
     is_size_unknown: bool,
@@ -203,6 +205,7 @@ impl CacheState {
             size: size.unwrap_or(Bounds::new(0)),
             permissions,
             is_inflated: false,
+            has_been_inflated: false,
             can_inflate: true,
             is_size_unknown: size.is_none(),
             size_before_shrink: 0,
@@ -245,6 +248,7 @@ impl CacheState {
     pub(super) fn forget_kernel_state(&mut self, now: Instant) {
         self.record_answered_size_change(now);
         (self.is_size_unknown, self.is_probe_cached, self.has_restored_handles) = (true, true, true);
+        self.has_been_inflated = true;
         // Version 1 of the mount's state has no such record.
         if self.append_record.is_none() {
             self.include_append_offsets(Bounds { min: 0, max: u64::MAX });

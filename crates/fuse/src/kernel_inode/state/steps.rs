@@ -166,7 +166,7 @@ impl CacheState {
                 self.needs_refresh = true;
                 self.request_update();
             } else {
-                (self.is_inflated, self.is_size_unknown) = (true, false);
+                (self.is_inflated, self.has_been_inflated, self.is_size_unknown) = (true, true, false);
                 self.unleased_version = Some(self.requested_version);
                 self.update = Some(self.create_update());
                 return Some(Step::Inflate);

@@ -17,7 +17,7 @@ use tokio::process::Command;
 /// The process has this name, and no arguments.
 pub const CLEANER_NAME: &str = "stripefs-cleaner";
 /// A blocked worker exits as soon as it gets the page's lock.
-const CLEANUP_DURATION: Duration = Duration::from_secs(10);
+pub(super) const CLEANUP_DURATION: Duration = Duration::from_secs(10);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// The kernel refuses a buffer that could not hold the largest request.
 const REQUEST_BUFFER_SIZE: usize = 17 << 20;
@@ -34,6 +34,9 @@ pub fn start_cleaner(device: OwnedFd, memory: &SharedMemory) -> io::Result<()> {
     tokio::spawn(async move {
         let _writer = writer;
         loop {
+            if let Some(id) = cleaner.id() {
+                tokio::spawn(move_to_own_scope(id));
+            }
             let status = cleaner.wait().await;
             tracing::warn!(?status, "the cleaner has exited; starting another");
             tokio::time::sleep(RESTART_DELAY).await;
@@ -44,6 +47,33 @@ pub fn start_cleaner(device: OwnedFd, memory: &SharedMemory) -> io::Result<()> {
         }
     });
     Ok(())
+}
+
+/// Returns whether `/proc/self/cgroup` shows a unit of systemd, all of whose processes can be frozen together.
+fn is_in_systemd_unit(groups: &str) -> bool {
+    groups.lines().any(|line| {
+        line.starts_with("0::")
+            && [".service", ".scope", ".mount"].iter().any(|suffix| line.ends_with(suffix))
+    })
+}
+
+/// Makes systemd give the cleaner a control group of its own, so that it drops the pages while the mount is frozen.
+async fn move_to_own_scope(process_id: u32) {
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    if !rustix::process::geteuid().is_root() || !is_in_systemd_unit(&groups) {
+        return;
+    }
+    // Without the default dependencies, a shutdown does not stop the cleaner before its mount.
+    let arguments = format!(
+        "call org.freedesktop.systemd1 /org/freedesktop/systemd1 org.freedesktop.systemd1.Manager StartTransientUnit \
+         ssa(sv)a(sa(sv)) {CLEANER_NAME}-{process_id}.scope fail 2 PIDs au 1 {process_id} DefaultDependencies b false 0"
+    );
+    let error = match Command::new("busctl").args(arguments.split(' ')).output().await {
+        Ok(output) if output.status.success() => return,
+        Ok(output) => String::from_utf8_lossy(&output.stderr).trim_end().to_owned(),
+        Err(error) => error.to_string(),
+    };
+    tracing::warn!("the cleaner stays in the mount's control group, because busctl has failed: {error}");
 }
 
 fn open_memory() -> io::Result<Observer> {

@@ -2,12 +2,14 @@
 
 mod channel;
 mod cleaner;
+mod connections;
 mod supervisor;
 mod worker;
 mod worker_process;
 
 use anyhow::Result;
 pub use cleaner::{CLEANER_NAME, run_cleaner};
+pub use connections::abort_connections;
 use worker_process::WORKER_NAME;
 
 use crate::configuration::Configuration;

@@ -18,6 +18,7 @@ use tokio::time::{Interval, MissedTickBehavior, sleep, timeout};
 
 use super::channel::{MountDescription, SupervisorMessage, WorkerMessage};
 use super::cleaner::start_cleaner;
+use super::connections::record_connections;
 use super::worker_process::{Executable, WorkerEnd, WorkerProcess};
 use crate::configuration::{Configuration, ProcessSettings};
 use crate::daemon::run_node;
@@ -42,8 +43,12 @@ const RESTART_DELAY: Duration = Duration::from_secs(1);
 pub fn run_supervisor(configuration: &Configuration) -> Result<()> {
     let settings = &configuration.mount;
     let path = settings.mount_point.as_ref().context("MOUNT_POINT or mount.mount_point is missing")?;
-    let option_list = settings.options.join(",");
+    let option_list = format!("{},{}", settings.options.join(","), MountOptions::SUPERVISOR_OPTION);
     let options: MountOptions = option_list.parse()?;
+    ensure!(
+        !options.allows_other_users || rustix::process::geteuid().is_root(),
+        "allow_other needs root, because the mount must reach every directory whose permissions it refreshes"
+    );
     let cluster_id = configuration.load_credential()?.get_cluster_id().to_owned();
     let process_settings = ProcessSettings {
         thread_count: Some(NonZeroUsize::MIN),
@@ -69,6 +74,7 @@ pub fn run_supervisor(configuration: &Configuration) -> Result<()> {
             detach_mounts(&mount_point)?;
         }
         let mount = Mount::create(&mount_point, &options)?;
+        record_connections(&[mount.get_device_number()]);
         start_cleaner(mount.create_request_device()?, &memory).context("cannot start the cleaner process")?;
         description.features = Some(mount.get_features());
         for feature in mount.get_features().list_missing_features() {

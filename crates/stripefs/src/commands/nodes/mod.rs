@@ -6,4 +6,5 @@ pub mod mount;
 pub mod mount_helper;
 pub mod server;
 pub mod server_checks;
+pub mod unmount_helper;
 pub mod upgrade;

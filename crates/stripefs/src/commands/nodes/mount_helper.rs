@@ -1,4 +1,6 @@
 //! The program that mount(8) runs for the type `stripefs`: this binary under the name `mount.stripefs`.
+//!
+//! A remount without a line in fstab uses the kernel's name of the type, and so runs `mount.fuse.stripefs`.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek};
@@ -11,13 +13,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{CommandFactory, Parser};
 use stripefs_fuse::MountOptions;
-use stripefs_fuse::control::get_file_identity;
+use stripefs_fuse::control::{get_file_identity, get_fixed_options};
 use stripefs_local::spawn_in_new_session;
 use stripefs_node::configuration::Configuration;
 use stripefs_node::mount_table::find_mount;
 use stripefs_terminal::output::{print_diagnostic, print_line};
 
-pub const PROGRAM_NAME: &str = "mount.stripefs";
+use super::unmount_helper;
+
+const PROGRAM_NAME: &str = "mount.stripefs";
+/// The kernel lists them for every FUSE mount, so mount(8) passes them to a remount.
+const KERNEL_OPTION_PREFIXES: [&str; 2] = ["user_id=", "group_id="];
 const LOG_DIRECTORY: &str = "/var/log/stripefs";
 /// As in the systemd units.
 const OOM_SCORE_ADJUSTMENT: &str = "-900";
@@ -40,7 +46,7 @@ struct HelperArguments {
     configuration: PathBuf,
     /// An existing directory
     mount_point: PathBuf,
-    /// Separated by commas: soft, ro, noexec, suid, dev, allow_other, their opposites, the options of
+    /// Separated by commas: soft, ro, noexec, suid, dev, allow_other, their opposites, remount, the options of
     /// fstab(5), and log=FILE [default: /var/log/stripefs/mount-MOUNT_POINT.log]
     #[arg(short, value_name = "OPTIONS", value_delimiter = ',')]
     options: Vec<String>,
@@ -90,14 +96,44 @@ fn start_daemon(mut command: Command, log_path: &Path) -> Result<()> {
 }
 
 impl HelperArguments {
+    fn remount(&self) -> Result<()> {
+        let is_mount_option = |option: &&str| {
+            *option != "remount"
+                && !KERNEL_OPTION_PREFIXES.iter().chain(&["log="]).any(|prefix| option.starts_with(prefix))
+                && (!self.is_sloppy || option.parse::<MountOptions>().is_ok())
+        };
+        let options =
+            Vec::from_iter(self.options.iter().map(String::as_str).filter(is_mount_option)).join(",");
+        let mount_point = &self.mount_point;
+        let fixed_options = get_fixed_options(mount_point).with_context(|| {
+            format!("{mount_point:?} is not a stripefs mount, or needs a SIGHUP to run the installed version")
+        })?;
+        ensure!(
+            MountOptions::permits_remount(&fixed_options, &options)?,
+            "a remount cannot change the options {fixed_options:?} to {options:?}; unmount and mount again"
+        );
+        // Only a mount that this program has started has its configuration as its source.
+        let configured_options =
+            Configuration::load(&self.configuration).map(|configuration| configuration.mount.options);
+        let options: MountOptions =
+            format!("{},{options}", configured_options.unwrap_or_default().join(",")).parse()?;
+        if !self.is_fake {
+            rustix::mount::mount_remount(mount_point, options.get_mount_flags(), "")
+                .with_context(|| format!("cannot remount {mount_point:?}"))?;
+        }
+        Ok(())
+    }
+
     fn run_command(self) -> Result<()> {
+        if self.options.iter().any(|option| option == "remount") {
+            return self.remount();
+        }
         let configuration = Configuration::load(&self.configuration)?;
         let mount_point: PathBuf = std::path::absolute(&self.mount_point)?.components().collect();
         let log_name = format!("mount{}.log", mount_point.to_string_lossy().replace('/', "-"));
         let mut log_path = Path::new(LOG_DIRECTORY).join(log_name);
         let mut options = configuration.mount.options.clone();
         for option in self.options {
-            ensure!(option != "remount", "remount is not supported; unmount and mount again");
             match option.strip_prefix("log=") {
                 Some(path) => log_path = std::path::absolute(path)?,
                 // mount(8) adds it to every line without `ro`, so it must not override the configuration.
@@ -135,12 +171,16 @@ impl HelperArguments {
     }
 }
 
-pub fn run_mount_helper() -> u8 {
-    match HelperArguments::parse().run_command() {
-        Ok(()) => 0,
-        Err(error) => {
-            print_diagnostic(format_args!("{PROGRAM_NAME}: {error:#}"));
-            EXIT_MOUNT_FAILURE
-        }
-    }
+/// Returns the exit status, if `program` is the name of a helper of mount(8) or umount(8).
+pub fn run_helper(program: &Path) -> Option<u8> {
+    let name = program.file_name()?.to_str()?;
+    let result = match name {
+        PROGRAM_NAME | "mount.fuse.stripefs" => HelperArguments::parse().run_command().map(|()| 0),
+        unmount_helper::PROGRAM_NAME => unmount_helper::run_command(),
+        _ => return None,
+    };
+    Some(result.unwrap_or_else(|error| {
+        print_diagnostic(format_args!("{name}: {error:#}"));
+        EXIT_MOUNT_FAILURE
+    }))
 }

@@ -7,6 +7,8 @@ use clap::{Command, Subcommand};
 use clap_complete::Shell;
 use stripefs_terminal::output::print_line;
 
+use crate::commands::nodes::{mount_helper, unmount_helper};
+
 #[derive(Subcommand)]
 pub enum GenerateCommand {
     /// Print the completions for a shell
@@ -18,7 +20,7 @@ pub enum GenerateCommand {
     /// Write a man page for each command
     #[command(after_help = "Example:\n  stripefs generate man /usr/local/share/man/man1")]
     Man {
-        /// Receives the pages: mount.stripefs.8, and the others in section 1
+        /// Receives the pages: those of the mount helpers in section 8, and the others in section 1
         #[arg(value_name = "OUTPUT_DIR")]
         output_directory: PathBuf,
     },
@@ -55,8 +57,10 @@ impl GenerateCommand {
                     .with_context(|| format!("cannot create {output_directory:?}"))?;
                 program = program.disable_help_subcommand(true);
                 program.build();
-                let mut pages =
-                    vec![render_page(&crate::commands::nodes::mount_helper::build_command(), "8")?];
+                let mut pages = vec![
+                    render_page(&mount_helper::build_command(), "8")?,
+                    render_page(&unmount_helper::build_command(), "8")?,
+                ];
                 let mut commands = vec![&program];
                 while let Some(command) = commands.pop() {
                     commands.extend(command.get_subcommands().filter(|command| !command.is_hide_set()));

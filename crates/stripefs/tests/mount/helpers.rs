@@ -1,0 +1,147 @@
+//! The programs that mount(8), umount(8) and systemd run for a mount.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+use std::thread;
+
+use crate::fixture::{EXECUTABLE, expect_success, isolate_descriptors};
+use crate::mappings::{PAGE_SIZE, assert_each_page_has, store_to_each_page};
+use crate::support::*;
+use crate::system_calls::*;
+use crate::threads::{get_wait_reason, spawn_blocked_thread};
+
+fn build_helper_command(name: &str) -> Command {
+    let mut command = Command::new(EXECUTABLE);
+    command.arg0(name);
+    command
+}
+
+/// A child process would otherwise close its copies of the test's descriptors, and so wait for the mount.
+fn run_with_own_descriptors(test: impl Fn() + Sync) {
+    run_in_parallel(1, |_| {
+        // SAFETY: this thread is new, and has no descriptors yet.
+        unsafe { isolate_descriptors() };
+        test();
+    });
+}
+
+#[test]
+fn remount_changes_the_read_only_flag_and_refuses_other_changes() {
+    let cluster = start_cluster(1);
+    let mount = ExtraMount::start(&cluster, "ro");
+    let remount = |options: &str| {
+        let options = format!("{options},remount,user_id=0,group_id=0,default_permissions,allow_other");
+        let mut command = build_helper_command("mount.fuse.stripefs");
+        command.arg("stripefs").arg(mount.get_path()).args(["-o", &options]).output().unwrap()
+    };
+    let get_error = |options| {
+        let output = remount(options);
+        assert_eq!(output.status.code(), Some(32));
+        String::from_utf8(output.stderr).unwrap()
+    };
+    run_with_own_descriptors(|| {
+        let path = mount.get_path().join("file");
+        assert_eq!(get_errno(fs::write(&path, "first")), libc::EROFS);
+        expect_success(remount("rw"));
+        let file = open_file(&path);
+        assert!(get_error("ro").contains("busy"));
+        drop(file);
+        fs::write(&path, "second").unwrap();
+        assert!(get_error("ro,soft").contains("cannot change"));
+        expect_success(remount("ro"));
+        assert_eq!(get_errno(fs::write(&path, "third")), libc::EROFS);
+        assert_eq!(fs::read(&path).unwrap(), b"second");
+    });
+}
+
+#[test]
+fn umount_waits_for_deferred_pages() {
+    let cluster = start_cluster(1);
+    let mount = ExtraMount::start(&cluster, "rw");
+    run_with_own_descriptors(|| {
+        fs::write(cluster.get_path(0, "file"), vec![1; MIB]).unwrap();
+        let mapping = Mapping::new(&open_file(&mount.get_path().join("file")), MIB);
+        store_to_each_page(&mapping, MIB, 2);
+        let pause = pause_storage_servers(&cluster);
+        send_signal(mount.find_child_id("stripefs-worker"), libc::SIGKILL);
+        wait_until("all pages are dropped", || mapping.count_cached_pages() == 0);
+        drop(mapping);
+        let mut helper = build_helper_command("umount.fuse.stripefs").arg(mount.get_path()).spawn().unwrap();
+        wait_until("the helper waits for the worker", || {
+            assert_eq!(helper.try_wait().unwrap(), None);
+            get_wait_reason(helper.id() as i32, libc::SYS_getxattr).is_some()
+        });
+        assert!(!stripefs_node::mount_table::is_mount_point(mount.get_path()).unwrap());
+        // A worker that did not wait would answer within this time.
+        thread::sleep(std::time::Duration::from_secs(1));
+        assert_eq!(helper.try_wait().unwrap(), None);
+        drop(pause);
+        assert!(helper.wait().unwrap().success());
+    });
+    drop(mount);
+    assert_each_page_has(&cluster.open_file(0, "file"), 2);
+}
+
+/// Gives this thread and its children a mount namespace with the kernel's control files of FUSE.
+fn mount_connections_directory() {
+    const PATH: &str = "/sys/fs/fuse/connections";
+    // SAFETY: this unshares only the mounts, the working directory and the umask.
+    assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNS) }, 0);
+    let propagation =
+        rustix::mount::MountPropagationFlags::DOWNSTREAM | rustix::mount::MountPropagationFlags::REC;
+    rustix::mount::mount_change("/", propagation).unwrap();
+    // It fails with `EBUSY` where the system has mounted them.
+    _ = rustix::mount::mount("fusectl", PATH, "fusectl", rustix::mount::MountFlags::empty(), None);
+}
+
+#[test]
+fn stop_command_fails_a_read_that_waits_for_a_killed_cleaner() {
+    let cluster = start_cluster(1);
+    let runtime_directory = cluster.get_directory().to_str().unwrap();
+    run_with_own_descriptors(|| {
+        mount_connections_directory();
+        let variable = format!("RUNTIME_DIRECTORY={runtime_directory}");
+        let mount = ExtraMount::start_with_wrapper(&cluster, "rw", &["env", &variable]);
+        fs::write(mount.get_path().join("file"), vec![1; MIB]).unwrap();
+        let mapping = Mapping::new(&open_file(&mount.get_path().join("file")), MIB);
+        mapping.disable_read_ahead();
+        assert_eq!(mapping.load_byte(0), 1);
+        let [worker_id, cleaner_id] =
+            ["stripefs-worker", "stripefs-clean"].map(|name| mount.find_child_id(name));
+        for id in [cleaner_id, mount.get_process_id(), worker_id] {
+            send_signal(id, libc::SIGSTOP);
+            wait_until("the process is stopped", || list_thread_states(id).iter().all(|state| *state == 'T'));
+        }
+        let reader = spawn_blocked_thread(libc::SYS_write, move || mapping.try_read(MIB - PAGE_SIZE..MIB));
+        send_signal(cleaner_id, libc::SIGCONT);
+        wait_until("the cleaner waits for the page", || list_thread_states(cleaner_id).contains(&'D'));
+        for id in [cleaner_id, worker_id, mount.get_process_id()] {
+            send_signal(id, libc::SIGKILL);
+        }
+        let mut command = Command::new(EXECUTABLE);
+        command.args(["mount", "--abort-connections"]).env("RUNTIME_DIRECTORY", runtime_directory);
+        let output = command.output().unwrap();
+        let has_failed = has_finished_soon(&reader.handle);
+        // Otherwise a failure would leave processes that nothing can kill.
+        _ = rustix::mount::unmount(mount.get_path(), rustix::mount::UnmountFlags::FORCE);
+        expect_success(output);
+        assert!(has_failed && reader.handle.join().unwrap().is_err());
+    });
+}
+
+fn has_finished_soon<T>(thread: &thread::JoinHandle<T>) -> bool {
+    let deadline = std::time::Instant::now() + crate::fixture::CONDITION_TIMEOUT;
+    while !thread.is_finished() && std::time::Instant::now() < deadline {
+        thread::sleep(std::time::Duration::from_millis(10));
+    }
+    thread.is_finished()
+}
+
+fn list_thread_states(process_id: u32) -> Vec<char> {
+    let read_state =
+        |thread: &Path| fs::read_to_string(thread.join("stat")).ok()?.rsplit_once(") ")?.1.chars().next();
+    let threads = fs::read_dir(format!("/proc/{process_id}/task")).unwrap();
+    threads.filter_map(|thread| read_state(&thread.ok()?.path())).collect()
+}
