@@ -26,3 +26,7 @@ the extents' sequences was examined and not built. An extent does not name its w
 **Test.** `page_leases::a_late_write_back_keeps_a_later_write_and_reports_the_discarded_store`.
 
 **Cost.** A late write-back takes three round trips and is stored as whole copies. The wire format has changed.
+
+**Evidence from the source of Linux 7.3-rc7.** A store to a writable page enters no kernel code, and a write-back carries whole pages. So the mount cannot know whether the store came before or after the other mount's write.
+If that write leaves the old bytes, "the write, then the store" explains the result, unless the two programs have synchronized without `msync`. NFS does less: `nfs_vm_page_mkwrite` (`fs/nfs/file.c`)
+marks the whole page as written, so its write-back replaces every byte that another client has written there.

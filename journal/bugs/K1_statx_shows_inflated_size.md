@@ -11,3 +11,6 @@
 **Failed attempt.** A build that never inflates the size for concurrent writers passed `statx_shows_inflated_size`. Its slowest write in the control of `extending_writes_stall_beside_reader`, which has no reader, took 11.6 s.
 
 **Fixed part.** A `pwrite` near the inflated size appended. It now fails with `EFBIG` (`extension::explicit_offset_at_the_inflated_size_is_too_large`).
+
+**Evidence from the source of Linux 7.3-rc7.** `fuse_dio_wr_exclusive_lock` (`fs/fuse/file.c`) shares the inode lock only if the write ends at or below `i_size`, and no flag skips that test.
+With `AT_STATX_DONT_SYNC`, `fuse_update_get_attr` (`fs/fuse/dir.c`) fills the result from the same field, and so does `FIONREAD` (`fs/ioctl.c`). One inode cannot give both answers.

@@ -8,8 +8,18 @@
 
 **Fix.** The supervisor replaces a cleaner that has exited, and the worker locks its buffers in memory.
 
-**What remains.** If all processes are killed at once, none is left to answer the read, and the kernel has no invalidation that a signal can end.
+If all processes are killed at once, none is left to answer the read, and the kernel has no invalidation that a signal can end. So the unit's `ExecStopPost` aborts the connection.
 
-**Test.** `aborted_calls::killed_cleaner_is_replaced`. The case `killed_cleaner_leaves_calls_waiting` shows the rest. The locked buffers have no test, because that needs swap.
+| Option | Why not |
+|---|---|
+| Abort at once | A cleaner that still runs needs the connection to drop the pages. The command waits while requests do, for the cleaner's 10 s. |
+| `umount -f` of the configured mount point | The unit also stops when another mount was there first. It would abort that one. |
+| A fourth process that aborts | A kill of the control group takes it too. |
+
+The supervisor records the connection's number with its inode number in `fusectl`, because the kernel reuses the former at once.
+
+**What remains.** Nothing runs that command for a mount from fstab or from a shell. There `umount -f` ends the wait (`killed_cleaner_leaves_calls_waiting`).
+
+**Test.** `aborted_calls::killed_cleaner_is_replaced`, `helpers::stop_command_fails_a_read_that_waits_for_a_killed_cleaner`. The locked buffers have no test, because that needs swap.
 
 **Cost.** Up to 32 MiB of locked memory, which was resident already.

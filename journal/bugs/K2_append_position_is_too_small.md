@@ -21,3 +21,6 @@
 - Stopping the thread with `ptrace` until the `lseek` has returned. Debuggers could then fail to attach to any program that appends.
 - A reservation of the end of the file. No request precedes the choice of the offset, so every mount with an `O_APPEND` descriptor would have to keep the other mounts from appending.
 - An error instead of the append. Every shared log file would then fail.
+
+**Evidence from the source of Linux 7.3-rc7.** `generic_write_checks_count` (`fs/read_write.c`) sets an append's offset to `i_size` before the `WRITE` exists. The reply, `fuse_write_out`, has only a length,
+so the position ends as that offset plus at most the call's length. It is right only if no other mount can append between the kernel's last update of `i_size` and the request.

@@ -18,3 +18,5 @@ The kernel's commit "fuse: fall back to copy_splice_read() on FOPEN_DIRECT_IO", 
 [the waiting read beside `sendfile`](read_hangs_without_spare_domain.md). No such kernel was tested.
 
 The rare `EIO` beside a delayed punch or copy stays too. It [takes the place of zeros](../parked-reads.md#what-remains).
+
+**Which kernels have that commit.** Debian's 6.12.124 has it. In its 6.1 and 7.3-rc7, `splice_read` of FUSE still reads the page cache.

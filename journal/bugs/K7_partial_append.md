@@ -21,3 +21,6 @@ The wait ends after 1 s, so the record of a stalled or dead appender is still pa
 **Test.** `reads_and_sizes_end_with_a_whole_record` in `crates/system-tests/tests/system/append.rs`. The case `stalled_append_is_visible_in_part` shows the rest.
 
 **Cost.** `stat` and a read at the end of the file wait for a running append across a unit's end. After a dead appender, each client's first such call takes 1 s until the file is sealed.
+
+**Evidence from the source of Linux 7.3-rc7.** A buffered write on ext4 is visible in part too. `generic_perform_write` copies one folio at a time, `ext4_da_do_write_end` (`fs/ext4/inode.c`) raises `i_size` after each,
+and neither `read` nor `stat` takes the inode lock. There the state lasts only while the writer stalls, as in a page fault.

@@ -10,3 +10,7 @@
 [detached the mounts below the directory](blocked_move_detaches_submount.md), which is worse, so it was removed.
 
 **Test.** The expected-failure test `busy_parent_fails_moved_directory`.
+
+**Evidence from the source of Linux 7.3-rc7.** A directory has one entry. `d_splice_alias` moves it with `__d_unalias` (`fs/dcache.c`), which returns `ESTALE` if `inode_trylock_shared` fails on the old parent.
+That happens after the mount's reply, so no reply can change it. `nfs_lookup` (`fs/nfs/dir.c`) ends in the same function. A reply with a new node ID would avoid the move,
+but working directories and submounts would then stay on a second inode of the same directory.

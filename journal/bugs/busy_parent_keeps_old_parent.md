@@ -13,3 +13,7 @@
 **Tests.** `moved_directories::directories_follow_a_rename_out_of_a_locked_parent`, which failed without the fix, and the expected-failure test `locked_parent_keeps_old_parent`.
 
 **Cost.** A search for the new path for each of those checks, until the entry has moved.
+
+**Evidence from the source of Linux 7.3-rc7.** `follow_dotdot` (`fs/namei.c`) returns `dget_parent` of the cached entry, and looks nothing up. Only a lookup of the new name moves that entry,
+through `d_splice_alias` and `__d_unalias` (`fs/dcache.c`), which gives up unless `inode_trylock_shared` gets the old parent at once. FUSE has no notification that moves an entry
+(`fuse_notify` in `fs/fuse/notify.c`). NFS has the same `..`, and its client makes no lookup of its own, so there the old parent stays even without load.

@@ -9,3 +9,5 @@
 **Failed attempt.** A prototype held the local lock of a directory in a mount, as the mount would on behalf of the cluster, and polled `/proc/locks` for callers. It saw a blocking `flock`. It saw none of 100 calls with `LOCK_NB`, which all failed although no program had the lock.
 
 **Why no fix is possible.** A mount could hold a local lock on behalf of another one, but it learns of a lock only by polling `/proc/locks`, after the call has returned. Holding such a lock whenever another mount has the directory open would block callers although nobody has a lock. Programs must lock a regular file.
+
+**Evidence from the source of Linux 7.3-rc7.** `fuse_dir_operations` still has no `flock`, and the `flock` system call (`fs/locks.c`) then takes a local lock. `nfs_dir_operations` (`fs/nfs/dir.c`) has none either.

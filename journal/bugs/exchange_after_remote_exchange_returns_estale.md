@@ -16,3 +16,6 @@ The mount first sees the target's name in the second and last attempt. The faile
 **Test.** `moved_directories::open_directories_are_exchanged_after_a_remote_exchange`, which failed without the fix.
 
 **Cost.** One more lookup after a directory's move. By the source, a call that holds a parent's lock at that time, such as an `rmdir` of one of the two, can wait 1 s once.
+
+**Evidence from the source of Linux 7.3-rc7.** `__d_unalias` needs `mutex_trylock` of `s_vfs_rename_mutex` whenever the parent changes, and a `rename` between two directories holds that mutex during both
+of its lookups. So they return `ESTALE` on every file system that finds a cached directory under a new parent, including NFS (`nfs_lookup` in `fs/nfs/dir.c`).

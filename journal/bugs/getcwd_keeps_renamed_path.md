@@ -26,3 +26,6 @@ A rename would thus have to wait until every mount that caches the directory has
 **Cost.** The name of each directory that the kernel caches, and one listing of the parent after a rename.
 
 **Test.** `moved_directories::working_directory_follows_a_rename_within_its_parent`.
+
+**Evidence from the source of Linux 7.3-rc7.** The `getcwd` system call (`fs/d_path.c`) runs wholly under `rcu_read_lock`, and only follows the cached `d_parent` and `d_name`. No file system can
+be asked there, so NFS returns the old path too. The 0 in an entry's timeout has no effect, because the call revalidates nothing.

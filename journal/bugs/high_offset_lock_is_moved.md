@@ -9,8 +9,10 @@ with a start or length of 2^50 covered other bytes. 0.3.0 has the first bug too.
 
 **Fix.** For a lock that starts above the largest file size, the mount reads the caller's `struct flock`, and converts both ends if their origin is the inflated size.
 
-**What remains.** For a 32-bit or uninspectable caller, the start alone decides (`uninspectable_lock_is_moved`). The kernel gives `EOVERFLOW` if the inflated size and the lock's extent exceed 2^63.
+It cannot read that of a 32-bit or uninspectable caller. So every offset is literal unless the open file has had an inflated size or an earlier worker, and otherwise such a caller gets `ENOLCK`.
 
-**Test.** `extension::only_locks_relative_to_the_end_are_converted_from_an_inflated_size`, which failed without the fix.
+**What remains.** That error also meets such a caller's `SEEK_END` lock during parallel writes. The kernel gives `EOVERFLOW` if the inflated size and the lock's extent exceed 2^63.
 
-**Cost.** Two reads of `/proc` for each lock request above 2^60. Near that offset, a moved lock of such a caller no longer conflicts with that of an inspectable one, as it did while the size was unchanged.
+**Test.** `extension::only_locks_relative_to_the_end_are_converted_from_an_inflated_size` and `uninspectable::high_lock_of_an_admitted_caller_is_literal_or_refused`.
+
+**Cost.** Two reads of `/proc` for each lock request above 2^60 on a file that has had an inflated size.

@@ -15,3 +15,6 @@ The `FLUSH` of an exiting process waits for its writes to all files. That covers
 **Test.** `asynchronous_calls::ring_write_takes_no_effect_after_its_process_has_exited_or_its_lock_is_released`, `exit_waits_for_a_ring_write_to_another_file` and `ring_write_is_not_sent_after_its_process_has_exited`. The case `registered_ring_write_lands_after_exit` shows the rest.
 
 **Cost.** `close` and an unlock wait for writes in flight. A thread's first read or write on a handle reads `/proc` once more, and so does each `open` for writing.
+
+**Evidence from the source of Linux 7.3-rc7.** At an exit, `io_uring_cancel_generic` (`io_uring/cancel.c`) stops as soon as no *tracked* request is left. Only futex waits and requests on another ring's descriptor
+are tracked (`io_req_track_inflight`), so the parent learns of the exit while a write to any file system is still running. The ring keeps a registered file open, so the kernel sends neither `FLUSH` nor `RELEASE` before that.

@@ -10,7 +10,10 @@
 If they have the same file, and the source is not still another hard link of it, the second fails with `ESTALE`. The kernel then repeats the call.
 
 **What remains.** The kernel repeats a call only once, so a second such race returns `ESTALE`, without any change. With three mounts in tight loops on the same names,
-46 of 2,049 exchanges and 3 of 1,119 renames got that error. Callers outside the mount's PID namespace have no thread ID, and keep the bug (`renames_outside_pid_namespace_both_succeed`).
+46 of 2,049 exchanges and 3 of 1,119 renames got that error.
+
+Callers outside the mount's PID namespace have no thread ID, so their lookups fail with `EPERM`. Refusing only their renames would not do: the false success sends no `RENAME`.
+`allow_uninspectable` admits them with the bug (`renames_outside_pid_namespace_both_succeed`). So does a mount that 0.4.0 has created, whose running jobs must survive a new worker.
 
 **Failed attempts for callers without a thread ID.** In that case's run without a change, both renames succeeded for 5 of 1,000 jobs.
 
@@ -19,6 +22,6 @@ If they have the same file, and the source is not still another hard link of it,
 | Treat all such callers as one thread | 4 of 1,000, because another caller's attribute request hides the pair of lookups |
 | Record each file's latest name, and give `ESTALE` when such a caller finds it under another one that is no hard link | 0 of 1,000, but without any concurrency, listing `a2/b2` failed with `ESTALE` after another mount had renamed both components |
 
-**Test.** `moved_directories::one_of_two_concurrent_renames_of_a_name_succeeds`, `only_lookups_of_one_thread_without_a_permission_check_belong_to_a_rename`.
+**Test.** `moved_directories::one_of_two_concurrent_renames_of_a_name_succeeds`, `only_lookups_of_one_thread_without_a_permission_check_belong_to_a_rename`, `uninspectable::process_outside_the_pid_namespace_is_refused_by_default`.
 
 **Cost.** The mount keeps two names for each of up to 16,384 threads.

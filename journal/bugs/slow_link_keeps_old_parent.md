@@ -13,3 +13,6 @@
 **Test.** The expected-failure test `slow_link_keeps_old_parent`, with a deeper path. The partial fix has none.
 
 **Cost.** That search waits in a metadata outage, like the request for the attributes that precedes it.
+
+**Evidence from the source of Linux 7.3-rc7.** `follow_dotdot` (`fs/namei.c`) takes `..` from the cached entry, for every file system. The mount can only delay the permission check before it.
+That check may run under a directory's lock that the move needs, and the request does not say so. A wait without a limit would thus be a deadlock. NFS does not move the entry at all until a program resolves the new name.

@@ -10,3 +10,7 @@
 and would miss a lookup that the mount reads after the rename's reply.
 
 **Test.** The expected-failure test `stat_beside_rename_breaks_getcwd`.
+
+**Evidence from the source of Linux 7.3-rc7.** `lookup_fast` (`fs/namei.c`) calls `d_revalidate` without the parent's lock, and then `d_invalidate` on the same entry if the result is 0. It does not check
+whether a rename has moved the entry between the two. `getcwd` gives `ENOENT` for an unhashed entry (`d_unlinked` in `fs/d_path.c`). Every file system that revalidates a name at its server has that race.
+An error other than `ENOENT` would keep the entry, but would be a wrong answer to the `stat`.

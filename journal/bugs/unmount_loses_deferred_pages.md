@@ -22,6 +22,9 @@ A change of the modification time writes back the older stores first.
 | `mmap`, 12,288 separate dirty pages | 0.95 | 0.69 |
 | SIGHUP and another mount's write, 12,288 separate dirty pages | 2.64 | 3.33 |
 
+**`umount` waits.** The kernel sends a `fuse` mount no request for an unmount, so `umount.fuse.stripefs` asks the worker, through an attribute that needs no server. A wait before the unmount
+would miss a `munmap` between the two. So the helper clones the mount, unmounts the original, and then waits through the clone (`helpers::umount_waits_for_deferred_pages`).
+
 **What remains.** A page that has outlasted its lease is still deferred, and `munmap` then returns early. The kernel ties both waits to one flag:
 `fuse_vma_close` (fs/fuse/file.c) waits only while a page is under write-back, and `invalidate_inode_pages2_range` (mm/truncate.c) cannot drop such a
 page. One unanswered request for each file would keep `munmap` waiting, but its pages would show old bytes after another mount's write. Like POSIX, the

@@ -15,3 +15,6 @@ A request whose thread has left its call looks like Linux AIO, so the process's 
 **Test.** `ring::reused_slot_neither_loses_a_write_at_the_position_nor_fails_explicit_offsets`, `write_overwrites_no_unreadable_entry_that_resembles_one_with_an_explicit_offset` and `first_ring_write_between_plain_writes_advances_the_position`.
 
 **Cost.** A program gets that error also if the unreadable entry had an explicit offset that equals the position. A plain `O_DIRECT` write reads `/proc`.
+
+**Evidence from the source of Linux 7.3-rc7.** `fuse_write_flags` (`fs/fuse/file.c`) sends the descriptor's flags with `O_SYNC` and `O_DSYNC`, but not the call's `IOCB_APPEND`. That an entry had the offset -1 is only a flag of the ring's request
+(`REQ_F_CUR_POS` in `io_uring/rw.c`). Once the program has reused the slot, no memory that the mount can read has either fact, so an error is the only safe answer (`reused_ring_slot_fails_writes`).

@@ -12,3 +12,6 @@ later.
 **Test.** The control of the expected-failure case `full_background_queue_blocks_other_files`, with 4,096 reads.
 
 **Cost.** The mount holds the data of up to 8,192 asynchronous writes.
+
+**Evidence from the source of Linux 7.3-rc7.** A connection has one list of background requests, and `flush_bg_queue` (`fs/fuse/dev.c`) sends from its head only while `active_background` is below `max_background`.
+The limit is a 16-bit field of the reply to `INIT`, and nothing reserves a part of it for a file.
