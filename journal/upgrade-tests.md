@@ -31,7 +31,7 @@ Those kills came after 0.6 to 1.4 times the duration of `upgrade status`, and mo
 
 The tests found that `upgrade status` showed a refused or downgraded server with version 5, and named no remedy. A down node now has no version.
 
-The committed fixture of 0.4.0 was written a few commits before that release, which only added variants and tables to the stored schemas.
+The committed fixture of 0.4.0 was written at an earlier commit, since which the release only added variants and tables to the stored schemas.
 So a second test lets the real binary write a fixture.
 
 ## The previous release's binary
