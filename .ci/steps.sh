@@ -1,6 +1,12 @@
 # shellcheck shell=bash
 # Installs the tools that `run` and `run-long` need, and runs their steps, which are shell functions.
 
+install_packages() {
+    export DEBIAN_FRONTEND=noninteractive
+    apt-get -o DPkg::Lock::Timeout=600 update
+    apt-get -o DPkg::Lock::Timeout=600 install -y --no-install-recommends "$@"
+}
+
 missing_packages=()
 command -v cc >/dev/null || missing_packages+=(build-essential)
 command -v fusermount3 >/dev/null || missing_packages+=(fuse3)
@@ -21,11 +27,7 @@ command -v pkg-config >/dev/null || missing_packages+=(pkg-config)
 [[ -e /usr/include/libaio.h ]] || missing_packages+=(libaio-dev)
 [[ -e /usr/include/liburing.h ]] || missing_packages+=(liburing-dev)
 python3 -c 'import ensurepip' 2>/dev/null || missing_packages+=(python3-venv)
-if ((${#missing_packages[@]})); then
-    export DEBIAN_FRONTEND=noninteractive
-    apt-get -o DPkg::Lock::Timeout=600 update
-    apt-get -o DPkg::Lock::Timeout=600 install -y --no-install-recommends "${missing_packages[@]}"
-fi
+if ((${#missing_packages[@]})); then install_packages "${missing_packages[@]}"; fi
 
 target_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 mkdir -p "$target_directory/ci"

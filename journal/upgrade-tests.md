@@ -25,6 +25,8 @@ All on four CPUs of a machine that was compiling, against the release binary of 
 | The mixed-version test, three times | 66 to 75 s; the longest call took 0.5, 1.5 and 0.5 s |
 | Harness, 100 s, kills and switches, the binary from the build script | No violation |
 | Harness, 540 s, all faults without disk images | No violation in 515,675 calls. The slowest took 4.4 s, on a file that two mounts had mapped, after a server's planned stop. |
+| Harness, 420 s, as an ordinary user, with two parities | No violation in 412,796 calls |
+| Harness, 240 s, power cuts, kills and switches on disk images | No violation in 205,702 calls |
 | 12 finalizations with a kill of the leader, all replicas or all servers | Each command returned success. The kill preceded the leader's log line in 3. |
 
 Those kills came after 0.6 to 1.4 times the duration of `upgrade status`, and most were too late. The harness now draws from 0.4 to 1.0.
