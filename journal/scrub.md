@@ -26,6 +26,8 @@ small disks are verified as often as before.
   log has no such offset, and starts again after a restart.
 - An object whose codewords cannot be checked is skipped, and counts as verified. Keeping its old time would split a section for each such object. Merging
   those would make their neighbours overdue for good. The checksums of its fragments are still verified by their shards.
+- The first version waited for its rate beyond the end of a pass. With a minimum rate near zero, a file that grew after the pass's start
+  made one wait last a whole period, and a test measured an age of 641 s in a period of 640 s under one of four placements.
 - The times are of the wall clock, since they outlast a reboot. A step back postpones a section by one period at most.
 
 The collection of orphans and the search for files to repack had the same cursor without an end. Each now ends at the last ID of its start.
@@ -45,3 +47,12 @@ the record with its first byte, so never once that was overwritten. No object kn
 So both read each codeword through its first byte, and then list the file's shared records to find the codewords without one. The scrub of the file's
 first shard does that. The list passes through the leader at about 25 bytes a record, and the search keeps an entry for each codeword in memory. It
 starts again after a restart.
+
+## Results
+
+The tester's scripts ran unchanged, once each, with a debug build on three CPUs.
+
+| Script | 0.4.0, from the tester | Now |
+|---|---|---|
+| Rotating checkpoints at 96 MiB/s | The block is not found in 8 intervals, and the file is lost | Found after 4 intervals; the file is intact |
+| `mirror verify` of 757 MiB in records of 47,008 bytes | 51 bytes read per byte, 65 s on two CPUs | 1.3 bytes per byte, 1.9 s |

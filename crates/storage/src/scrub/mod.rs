@@ -165,8 +165,7 @@ impl<'a> Pass<'a> {
             RangeScan::start(self.target, start.replica, start.offset..end.offset, Class::Scrub).await;
         while !scan.is_done() {
             let size = scan.verify_next_chunk().await?;
-            self.wait_for_rate(size).await;
-            self.record_progress(start.with_offset(scan.get_verified_end())).await?;
+            self.record_read(size, start.with_offset(scan.get_verified_end())).await?;
         }
         Ok(())
     }
@@ -181,9 +180,8 @@ impl<'a> Pass<'a> {
         while offset < end.offset {
             let request = VerifyCodewords { file, object, offset, depth: VerificationDepth::ContentOnce };
             let check = self.send_verification(request).await;
-            self.wait_for_rate(check.checked_bytes).await;
             offset = check.next_offset.unwrap_or(u64::MAX).min(end.offset);
-            self.record_progress(start.with_offset(offset)).await?;
+            self.record_read(check.checked_bytes, start.with_offset(offset)).await?;
         }
         Ok(())
     }
@@ -196,7 +194,7 @@ impl<'a> Pass<'a> {
         loop {
             let request = ScrubSharedSlices { shard, listing: search.get_next_request() };
             let result = node.metadata.call(request, Some(VERIFICATION_TIMEOUT)).await;
-            self.wait_for_rate(0).await;
+            self.wait_for_rate(0, None).await;
             match result {
                 Ok(Some(page)) => search.add_page(page),
                 Ok(None) => break,
@@ -205,7 +203,7 @@ impl<'a> Pass<'a> {
         }
         for request in search.into_verifications() {
             self.send_verification(request).await;
-            self.wait_for_rate(SHARED_FRAGMENT_BYTES).await;
+            self.wait_for_rate(SHARED_FRAGMENT_BYTES, None).await;
         }
     }
 
@@ -223,14 +221,22 @@ impl<'a> Pass<'a> {
         check
     }
 
-    /// Waits until the scrub may continue after a read of `size` bytes.
-    async fn wait_for_rate(&mut self, size: u64) {
+    /// Follows a read of `size` bytes, after which the section is verified up to `position`.
+    async fn record_read(&mut self, size: u64, position: ScrubPosition) -> Result<(), Interruption> {
+        // The rate was computed for the data at the pass's start, and must not apply beyond its end.
+        self.wait_for_rate(size, (position > self.remaining.start).then_some(self.end_time)).await;
+        self.record_progress(position).await
+    }
+
+    /// Waits until the scrub may continue after a read of `size` bytes, but not beyond `deadline`.
+    async fn wait_for_rate(&mut self, size: u64, deadline: Option<BootTime>) {
         let (runtime, cost) = (&self.target.node.runtime, size.max(MIN_READ_COST_BYTES));
         // The read began when the previous wait ended, so its own duration counts toward this wait.
         let now = runtime.get_boot_time();
         let read_duration = Duration::from_secs_f64(cost as f64 / self.rate.max(1) as f64);
         self.bucket.charge_bytes(cost, self.rate, now, BURST_DURATION + read_duration);
-        runtime.sleep(self.bucket.get_ready_time() - now).await;
+        let ready_time = self.bucket.get_ready_time();
+        runtime.sleep(deadline.map_or(ready_time, |deadline| deadline.min(ready_time)) - now).await;
     }
 
     /// Records that the section is verified up to `position`. The pass ends only after progress, which the next one keeps.

@@ -330,7 +330,7 @@ async fn old_data_is_verified_in_every_period_beside_new_files_and_a_growing_one
 
 #[tokio::test(start_paused = true)]
 async fn the_scrub_continues_within_a_replica_after_each_restart() {
-    const UNIT_COUNT: u64 = 256;
+    const UNIT_COUNT: u64 = 512;
     let mut cluster = Cluster::start_with(MetadataOptions::default(), configure_short_period).await;
     let (client, _) = cluster.start_client(WaitPolicy::Timeout);
     let (index, replica) = create_file(&client, "/old", UNIT_COUNT).await;
@@ -344,6 +344,6 @@ async fn the_scrub_continues_within_a_replica_after_each_restart() {
         let disk = cluster.disks[index].recover_from_crash(0);
         cluster.restart_server_with(index, disk, configure_short_period).await;
     }
-    // The scrub is no faster than its deadline requires.
-    assert_eq!(are_repaired, [false, false, false, true]);
+    // The scan takes over half of the period, so no single process has read the whole replica.
+    assert!(matches!(are_repaired[..], [false, false, _, true]), "{are_repaired:?}");
 }
