@@ -1,11 +1,12 @@
 """A read sees every write that has returned.
 
 Steps: both servers of an archived file, and a mount that has it open, are cut off from all other nodes. The servers are removed
-with --force, the file is released, and another mount overwrites it.
+with --force, the mount is evicted while it runs, the file is released, and another mount overwrites it.
 Expected: the cut-off mount does not read the old bytes. --control kills the two servers before their removal.
 """
 
 import contextlib
+import json
 import os
 import time
 
@@ -26,7 +27,11 @@ def run_test():
         for node in ["s0", "s1"] if IS_CONTROL else []:
             cluster.stop_node(node)
         cluster.run_checked("server", "remove", "--force", "s0", "s1")
-        cluster.run_checked("release", "stripefs:/file")
+        while cluster.run_command("release", "stripefs:/file").returncode:
+            sessions = json.loads(cluster.run_checked("client", "list", "--json"))
+            for session in sessions:
+                if session["state"] in ("silent", "retained"):
+                    cluster.run_checked("client", "evict", session["session"])
         with open(f"{cluster.mounts[0]}/file", "r+b") as file:
             file.write(b"new")
         results = []
