@@ -14,7 +14,5 @@ A client does the same among its own writes to an open file within one generatio
 
 **Cost.** Each write takes one more mutex in the client.
 
-**Open.** A file has the latest time of its objects. So a write to another object stays hidden if its client does not know that time: it is another
-client, has reopened the file, or is in a new generation. The expected failure
-`another_clients_write_to_another_object_after_a_small_step_changes_the_time` shows the first. By the source, a change of the inode within a
-step of under 2 s also keeps `st_ctime`, as does a write if the last change before the step was the inode's.
+**Remainder.** A file has the latest time of its objects. So a write to another object stayed hidden if its client did not know that time, as
+`another_clients_write_to_another_object_after_a_small_step_changes_the_time` showed. The [cluster clock](../cluster-clock.md) fixed that, and replaced the client's rule for each open file.

@@ -19,3 +19,5 @@ The leader does not know the objects' times of an unsealed file. So the `stat` o
 **Cost.** A file that is open for writing during a step can get new times without a write. A seal after a write reads the inode.
 
 **Limit.** Concurrent changes take effect slightly out of the order of their times, so a time within the next whole second is not reset. A step of under 2 s therefore hides [some changes](write_after_clock_step_keeps_times.md) for that long. By the source, so does a larger one if the file is closed within a second and gets no `stat` before its seal. The reset follows a seal by up to 250 ms, and a change of the leader in between omits it.
+
+**Later.** The [cluster clock](../cluster-clock.md) removed that limit, and the reset after a seal.

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefs_layout::{BootTime, Generation, Timestamp};
+use stripefs_layout::{BootTime, Timestamp};
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_runtime::Runtime;
 use tokio::sync::SetOnce;
@@ -86,22 +86,6 @@ impl WriteClock {
         estimate.last_write_time =
             if last_time.is_in_future(now) { now } else { now.advance_past(last_time) };
         estimate.last_write_time
-    }
-}
-
-/// The time of this client's latest write to a file. After a step back of the clock, it would hide the next writes to
-/// the file's other objects.
-#[derive(Default)]
-pub(crate) struct LastWriteTime(Mutex<(Generation, Timestamp)>);
-
-impl LastWriteTime {
-    /// Returns the time for a write in `generation`. An earlier generation's time is void, because it may have been reset.
-    pub(crate) fn assign_time(&self, generation: Generation, now: Timestamp) -> Timestamp {
-        let mut last = self.0.lock();
-        let (last_generation, last_time) = *last;
-        let time = if generation == last_generation { now.advance_past(last_time) } else { now };
-        *last = (generation, time).max(*last);
-        time
     }
 }
 

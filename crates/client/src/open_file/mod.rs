@@ -64,7 +64,6 @@ pub use write_back::PageOrigin;
 use crate::context::Context;
 use crate::numbers::InFlightNumbers;
 use crate::session::{GrantTicket, LayoutLockReference, detect_expiry};
-use crate::write_clock::LastWriteTime;
 use crate::{Error, Result};
 
 /// The number of requests that one call keeps in flight.
@@ -120,7 +119,6 @@ pub(crate) struct OpenFile {
     /// fragments in the pool's headroom until a sweep.
     is_out_of_space: std::sync::atomic::AtomicBool,
     write_pattern: Mutex<coded_write::WritePattern>,
-    last_write_time: LastWriteTime,
 }
 
 impl OpenFile {
@@ -156,7 +154,6 @@ impl OpenFile {
             batcher: Mutex::default(),
             is_out_of_space: Default::default(),
             write_pattern: Mutex::default(),
-            last_write_time: LastWriteTime::default(),
         })
     }
 

@@ -275,10 +275,7 @@ impl OpenFile {
                 deadline: sample.get_deadline(expiry),
                 page_ordering,
                 prior_sequence: attempt.prior_sequence,
-                modification_time: self.last_write_time.assign_time(
-                    capability.generation,
-                    context.write_clock.assign_write_time(&context.runtime),
-                ),
+                modification_time: context.write_clock.assign_write_time(&context.runtime),
                 operation,
             };
             let mut record_expiry = |expiry| {

@@ -67,6 +67,7 @@ pub enum FileChange {
     /// Makes the write sets that this command has created read-only, if they are too small for this `min_copies`.
     LimitNewWriteSets(u8),
     /// Follows the `PrepareWrite` of a sealed file, whose record has the modification time. The objects forget theirs.
+    /// Only version 4 proposes it.
     ClearWriteTimes,
     /// Every object has committed this generation, except the lost ones.
     ConfirmPartialGeneration(Generation),

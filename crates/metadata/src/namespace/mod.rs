@@ -9,7 +9,6 @@ mod create;
 pub(crate) mod directory;
 mod extended_attributes;
 mod find;
-mod future_times;
 pub(crate) mod inode;
 mod lease_queries;
 pub(crate) mod lost_files;
@@ -27,7 +26,6 @@ pub(crate) use extended_attributes::{
     get_extended_attribute, is_acl_attribute, list_extended_attributes, set_extended_attribute,
 };
 pub(crate) use find::find_files;
-pub(crate) use future_times::reset_times;
 pub(crate) use inode::{Inode, find_inode, get_inode};
 pub(crate) use lease_queries::{LeaseCandidate, list_lease_candidates, read_candidate};
 pub(crate) use permissions::WRITE;

@@ -384,7 +384,7 @@ fn apply_change(
         Change::FenceWriters(file) => {
             encode_response(stripefs_controller_state::fence_writers(transaction, file))
         }
-        Change::ResetTimes(request) => encode_response(namespace::reset_times(transaction, request, now)),
+        Change::ResetTimes(request) => encode_response(clock::reset_times(transaction, request, now)),
         Change::RecordClock(record) => {
             tables::CLOCK.put_row(transaction, &(), &record);
             Ok(Bytes::new())
