@@ -75,10 +75,12 @@ pub enum Fault {
     ReadErrors,
     /// A server runs without one of its disks for a while. Only `--fault` selects it.
     OmittedDisk,
+    /// A wall clock is wrong by up to ten minutes for a while.
+    ClockStep,
 }
 
 /// Each of these is a single failure, which must cause no error and no stall over 5 s.
-const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 17] = [
+const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 18] = [
     (Fault::Crash, 10),
     (Fault::PowerLoss, 6),
     (Fault::Pause, 10),
@@ -96,6 +98,7 @@ const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 17] = [
     (Fault::CorruptData, 2),
     (Fault::RemovedServer, 2),
     (Fault::ClonedServer, 3),
+    (Fault::ClockStep, 3),
 ];
 const MULTIPLE_FAULT_WEIGHTS: [(Fault, u32); 9] = [
     (Fault::TwoEmptyServers, 20),
@@ -236,6 +239,7 @@ impl<'a> FaultInjector<'a> {
             [(storage, 12), (leader, 3), (metadata, 1), (client, if spares_client { 0 } else { 3 })];
         match fault {
             Fault::SlowLink => client,
+            Fault::ClockStep => *random.choose_item(&[leader, leader, client]),
             Fault::DelayedServer => *random.choose_item(&[storage, leader]),
             _ if fault.needs_storage_server() => storage,
             _ => random.choose_weighted(&weights),
@@ -253,6 +257,12 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::ClusterPowerLoss => {
                 self.crash_hosts(&cluster.list_servers(), self.sleep_for_fault()).await
+            }
+            Fault::ClockStep => {
+                let (process, seconds) = (cluster.get_process(host), random.draw_number(-600.0..600.0));
+                process.step_wall_clock(seconds);
+                self.sleep_for_fault().await;
+                process.step_wall_clock(-seconds);
             }
             Fault::Pause => {
                 cluster.get_process(host).pause();

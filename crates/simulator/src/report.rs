@@ -30,6 +30,8 @@ pub enum Violation {
     LostFragments(String),
     #[error("a migration changed the attributes: {0}")]
     AttributesChanged(String),
+    #[error("wrong file time: {0}")]
+    WrongTime(String),
     #[error("a release left a damaged copy as the only one: {0}")]
     DamagedRelease(String),
     #[error("wrong status: {0}")]

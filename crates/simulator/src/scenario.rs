@@ -13,10 +13,11 @@ use stripefs_protocol::metadata::{
 
 use crate::administration::Administrator;
 use crate::checks::{
-    check_convergence, check_damaged_release, check_history, check_outage_status, monitor_fragments,
+    check_convergence, check_damaged_release, check_file_times, check_history, check_outage_status,
+    monitor_fragments,
 };
 use crate::cluster::Cluster;
-use crate::faults::FaultInjector;
+use crate::faults::{Fault, FaultInjector};
 use crate::overload::{LINK_RATE, saturate_links};
 use crate::platform::{Executor, Host};
 use crate::report::Recorder;
@@ -33,6 +34,8 @@ pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Observations of caches can all overlap, and the checker limits the number of concurrent calls.
 const OBSERVATIONS_PER_CHECK: usize = 48;
+/// The cluster clock follows a corrected wall clock or a new leader within this time.
+const CLOCK_STEP_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) fn start_scenario(executor: &Arc<Executor>, recorder: &Arc<Recorder>, options: Options) {
@@ -104,6 +107,8 @@ impl Scenario {
         if random.draw_bool(0.3) {
             self.check_repack(&mut administrator).await?;
         }
+        // A step back of the cluster clock would reset the times of the idle checks' files.
+        self.cluster.executor.sleep(CLOCK_STEP_TIMEOUT).await;
         self.check_idle_migration(&mut administrator).await?;
         self.check_idle_release(&mut administrator).await?;
         if random.draw_bool(0.5) {
@@ -118,6 +123,10 @@ impl Scenario {
             let check = check_outage_status(&self.workload, &self.client);
             self.cluster.require_progress("the status of an outage", PROGRESS_TIMEOUT, check).await??;
             self.require_success("reads and writes", self.workload.access_files(&self.client)).await?;
+        }
+        if random.draw_bool(0.25) || self.options.fault == Some(Fault::ClockStep) {
+            let check = check_file_times(&self.cluster, &self.client);
+            self.cluster.require_progress("the changes of file times", 2 * PROGRESS_TIMEOUT, check).await??;
         }
         self.check_histories()?;
         for file in self.workload.list_linked_files() {

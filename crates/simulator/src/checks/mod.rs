@@ -9,11 +9,13 @@ mod size;
 mod status;
 #[cfg(test)]
 mod tests;
+mod times;
 
 pub(crate) use convergence::check_convergence;
 pub(crate) use fragments::monitor_fragments;
 pub(crate) use release::check_damaged_release;
 pub(crate) use status::check_outage_status;
+pub(crate) use times::check_file_times;
 
 use stripefs_layout::FileId;
 

@@ -98,7 +98,7 @@ impl Executor {
             span: tracing::error_span!(parent: None, "node", "{name}"),
             clock_rate: 1.0 + rate_error,
             boot_offset: self.random.draw_duration(1.0..1e9),
-            wall_offset: Duration::from_secs(1_800_000_000) + self.random.draw_duration(1.0..1e5),
+            wall_offset: Mutex::new(Duration::from_secs(1_800_000_000) + self.random.draw_duration(1.0..1e5)),
             state: Mutex::default(),
         });
         self.processes.lock().push(process.clone());
@@ -198,7 +198,7 @@ pub(crate) struct Process {
     span: tracing::Span,
     clock_rate: f64,
     boot_offset: Duration,
-    wall_offset: Duration,
+    wall_offset: Mutex<Duration>,
     state: Mutex<ProcessState>,
 }
 
@@ -226,6 +226,11 @@ impl Process {
     pub fn is_running(&self) -> bool {
         let state = self.state.lock();
         !state.has_crashed && state.suspended_tasks.is_none()
+    }
+
+    pub fn step_wall_clock(&self, seconds: f64) {
+        let mut offset = self.wall_offset.lock();
+        *offset = Duration::from_secs_f64(offset.as_secs_f64() + seconds);
     }
 
     pub fn pause(&self) {
@@ -257,7 +262,7 @@ impl Environment for Process {
     }
 
     fn get_wall_time(&self) -> Timestamp {
-        (SystemTime::UNIX_EPOCH + self.wall_offset + self.get_local_time()).into()
+        (SystemTime::UNIX_EPOCH + *self.wall_offset.lock() + self.get_local_time()).into()
     }
 
     fn get_random(&self) -> u64 {
