@@ -9,11 +9,9 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefs_flow::SendCredits;
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::{Activity, ActivitySource, REPORT_INTERVAL, ReportActivity};
 
-use crate::Client;
 use crate::context::Context;
 use crate::session::Session;
 
@@ -169,7 +167,7 @@ impl Meter {
         state.take_rows(MAX_DETAILED_ROW_COUNT)
     }
 
-    fn get_total(&self) -> Activity {
+    pub(crate) fn get_total(&self) -> Activity {
         let mut state = self.0.lock();
         state.collect_accounts();
         state.total
@@ -192,25 +190,6 @@ impl Context {
                 tracing::debug!(%error, "cannot report the activity");
             }
         }
-    }
-}
-
-impl Client {
-    /// Returns an account for one caller. [`crate::File::set_opener`] gives its job to a handle.
-    #[doc(hidden)]
-    pub fn create_account(&self, uid: u32) -> Account {
-        Account::new(&self.context.meter, uid, None, None)
-    }
-
-    /// Returns the state of flow control, for monitoring.
-    #[doc(hidden)]
-    pub fn get_send_credits(&self) -> &SendCredits {
-        &self.context.shards.credits
-    }
-
-    /// Returns the calls of all accounts since the client was created.
-    pub fn get_total_activity(&self) -> Activity {
-        self.context.meter.get_total()
     }
 }
 

@@ -3,19 +3,21 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
+use stripefs_call_journal::ChangeKind;
+use stripefs_flow::SendCredits;
 use stripefs_layout::{FileId, SessionId, Striping};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{
-    Attributes, Create, FileError, FileKind, GetPrivileges, NewFile, Open, Privileges, User,
+    Activity, Attributes, Create, FileError, FileKind, GetPrivileges, NewFile, Open, Privileges, User,
 };
 use stripefs_rpc::{Credential, MetadataClient, TlsTransport, Transport};
 use stripefs_runtime::Runtime;
 
 use crate::context::Context;
-use crate::handover::ChangeKind;
 use crate::open_file::OpenFile;
 use crate::session::LayoutLockReference;
-use crate::{ClientDescription, ClientOptions, Error, File, Result, SessionOptions, find_slurm_job};
+use crate::{Account, ClientDescription, ClientOptions, Error, File, Result, SessionOptions, find_slurm_job};
 
 const WRITE_MASK: u8 = libc::W_OK as u8;
 
@@ -113,7 +115,7 @@ impl Client {
         let mode = if mask & WRITE_MASK == 0 { AccessMode::Read } else { AccessMode::ReadWrite };
         let layout_lock = LayoutLockReference::new(&self.context, file, mode);
         let open_file = if mode == AccessMode::Read {
-            self.context.open_for_reading(user, file, mask).await?
+            OpenFile::open_for_reading(&self.context, user, file, mask).await?
         } else {
             let build_call = |session| Open { user: user.clone(), session, file, mask, holder: None };
             let ticket = self.context.create_grant_ticket();
@@ -157,7 +159,7 @@ impl Client {
         let grant = created.grant.ok_or(FileError::StaleHandle)?;
         let open_file = OpenFile::attach(&self.context, grant, ticket);
         if let Some(session) = self.context.sessions.get_current() {
-            self.context.retain_new_file(&open_file, session.id);
+            self.context.retain_new_file(open_file.clone(), session.id);
         }
         let file = File::new(open_file, layout_lock, user.clone());
         // A new file is empty, so its attributes are exact.
@@ -169,6 +171,48 @@ impl Client {
     /// unit's end, that was sent is completed first, however long that takes.
     pub async fn close(&self) -> Result<()> {
         self.context.close_session().await
+    }
+
+    /// Returns an account for one caller. [`crate::File::set_opener`] gives its job to a handle.
+    #[doc(hidden)]
+    pub fn create_account(&self, uid: u32) -> Account {
+        Account::new(&self.context.meter, uid, None, None)
+    }
+
+    /// Returns the state of flow control, for monitoring.
+    #[doc(hidden)]
+    pub fn get_send_credits(&self) -> &SendCredits {
+        &self.context.shards.credits
+    }
+
+    /// Returns the calls of all accounts since the client was created.
+    pub fn get_total_activity(&self) -> Activity {
+        self.context.meter.get_total()
+    }
+
+    /// Runs `change` of `file`. If the result is dropped, a cleanup runs once nothing that `change` has sent can take
+    /// effect any more. Whatever waits for dropped changes waits for the cleanup too.
+    #[doc(hidden)]
+    pub fn run_with_cleanup<T>(
+        &self,
+        file: FileId,
+        change: impl Future<Output = T>,
+        create_cleanup: impl FnOnce() -> BoxFuture<'static, ()>,
+    ) -> impl Future<Output = T> {
+        self.context.run_with_cleanup(file, change, create_cleanup)
+    }
+
+    /// Runs `call`, which uses this client, until it ends or `cancellation` completes.
+    ///
+    /// After a cancellation it returns `None`, as soon as nothing that `call` has sent can take effect any more.
+    /// That takes up to 4 s. A change of size, and an append across a stripe unit's end, cannot be withdrawn, so it
+    /// waits for their outcome.
+    pub async fn run_until_cancelled<T>(
+        &self,
+        call: impl Future<Output = T>,
+        cancellation: impl Future<Output = ()>,
+    ) -> Option<T> {
+        self.context.run_until_cancelled(call, cancellation).await
     }
 
     /// Adds what the objects of a file with writers know. The result is exact unless one of them is lost.

@@ -8,7 +8,7 @@ use stripefs_flow::Rounds;
 use stripefs_layout::BootTime;
 use stripefs_protocol::metadata::ReadLeaderClock;
 use stripefs_protocol::storage::{ReadClock, ServerClock, StorageError};
-use stripefs_protocol::timing::MAX_CLOCK_RATE_ERROR;
+use stripefs_protocol::timing::shorten_by_rate_error;
 use stripefs_rpc::{CallError, Lane};
 
 use crate::context::Context;
@@ -17,11 +17,6 @@ use crate::context::Context;
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(4);
 /// The leader's ordinary replies carry no sample, so each one costs a round trip.
 const MAX_LEADER_SAMPLE_AGE: Duration = Duration::from_secs(20);
-
-/// Returns the least that any other clock advances while one clock advances by `duration`.
-pub(crate) fn shorten_by_rate_error(duration: Duration) -> Duration {
-    duration.mul_f64(1.0 - MAX_CLOCK_RATE_ERROR)
-}
 
 #[derive(Clone, Copy)]
 pub(crate) struct ClockSample {
@@ -95,6 +90,8 @@ impl ClockEstimate {
 
 #[cfg(test)]
 mod tests {
+    use stripefs_protocol::timing::MAX_CLOCK_RATE_ERROR;
+
     use super::*;
 
     #[test]

@@ -2,10 +2,13 @@
 
 use std::io;
 
-use stripefs_layout::{FileId, ObjectId};
+use stripefs_layout::{FileId, MAX_STRIPE_SIZE, ObjectId};
 use stripefs_protocol::metadata::{FileError, MetadataError};
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::{CallError, RpcError};
+
+/// The longest append. It is stored as one record.
+pub const MAX_APPEND_SIZE: u64 = MAX_STRIPE_SIZE;
 
 /// The result of every call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -32,7 +35,7 @@ pub enum Error {
     Rpc(RpcError),
     #[error("{0}")]
     Credential(String),
-    #[error("an append of {0} bytes exceeds the limit of {limit} bytes", limit = crate::MAX_APPEND_SIZE)]
+    #[error("an append of {0} bytes exceeds the limit of {limit} bytes", limit = MAX_APPEND_SIZE)]
     AppendTooLarge(u64),
     #[error("only a client with a mount point can hold a page lease on a file without objects")]
     NotMounted,

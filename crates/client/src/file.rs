@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use stripefs_coding::ByteChain;
 use stripefs_handover::{Persistent, Record, RecordKind};
-use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE};
+use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{
     AttributeChanges, Attributes, FileError, FileLock, LockFamily, LockKind, User,
@@ -20,10 +20,9 @@ use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 use crate::context::Context;
 use crate::open_file::{LockEpoch, LockRequest, OpenFile, OwnBlocks, ReadPattern, SeekTarget};
 use crate::session::LayoutLockReference;
-use crate::{Account, Client, Error, LeaseListener, PageCache, PageLease, PageOrigin, Result};
-
-/// The longest append. It is stored as one record.
-pub const MAX_APPEND_SIZE: u64 = MAX_STRIPE_SIZE;
+use crate::{
+    Account, Client, Error, LeaseListener, MAX_APPEND_SIZE, PageCache, PageLease, PageOrigin, Result,
+};
 
 /// What a handle holds until it is closed and its last call has returned.
 struct Handle {

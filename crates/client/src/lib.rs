@@ -52,9 +52,11 @@ mod options;
 mod page_lease;
 mod path;
 mod pending_changes;
+mod recovery;
 mod retry;
 mod server;
 mod session;
+mod set_attributes;
 mod write_clock;
 
 pub use activity::Account;
@@ -62,20 +64,26 @@ pub use administration::Administration;
 pub use bytes::Bytes;
 pub use cache::LeaseListener;
 pub use client::Client;
-pub use error::{Error, Result};
-pub use file::{File, MAX_APPEND_SIZE};
+pub use error::{Error, MAX_APPEND_SIZE, Result};
+pub use file::File;
 pub use file_system::FileSystem;
-pub use handover::{Journal, RecoveredPageLeases};
 pub use job::find_slurm_job;
 pub use open_file::LockRequest;
+#[doc(hidden)]
+pub use open_file::PageOrigin;
 pub use options::{ClientOptions, OpenOptions, SessionOptions, WaitPolicy, get_current_user};
 #[doc(hidden)]
-pub use page_lease::{PageCache, PageLease, PageLeaseLevel, PageOrigin, PageRecall};
+pub use page_lease::PageLease;
+pub use recovery::RecoveredPageLeases;
+#[doc(hidden)]
+pub use stripefs_call_journal::Journal;
 pub use stripefs_coding::ByteChain;
 pub use stripefs_layout::{
     Coding, ComponentChange, FileId, Generation, Geometry, MigrationId, ObjectId, Placement, SessionId,
     StripeCount, Striping, StripingChange, Timestamp,
 };
+#[doc(hidden)]
+pub use stripefs_page_lease::{PageCache, PageRecall};
 pub use stripefs_protocol::AccessMode;
 pub use stripefs_protocol::metadata::{
     Activity, ArchiveAction, ArchiveState, AttributeChanges, Attributes, Capacity, ClientDescription,
@@ -83,5 +91,7 @@ pub use stripefs_protocol::metadata::{
     FileFilter, FileKind, FileLock, FindFiles, FoundEntry, LockFamily, LockKind, MetadataError, Name,
     NewFile, RenameMode, SearchCursor, StripingReport, SubtreeStatus, TimeChange, User,
 };
+#[doc(hidden)]
+pub use stripefs_protocol::page_lease::PageLeaseLevel;
 pub use stripefs_protocol::storage::StorageError;
 pub use stripefs_rpc::{AddressFile, RpcError};

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use stripefs_call_journal::ChangeKind;
 use stripefs_layout::{FileId, Striping};
 use stripefs_protocol::OpenPermit;
 use stripefs_protocol::metadata::*;
 
-use crate::handover::ChangeKind;
 use crate::{Client, Error, Result};
 
 /// The number of files of one directory page whose objects are queried at once.

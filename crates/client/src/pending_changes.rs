@@ -14,7 +14,7 @@ use stripefs_layout::{BootTime, FileId};
 use tokio::sync::{SetOnce, oneshot};
 
 use crate::context::Context;
-use crate::{Client, Error, Result};
+use crate::{Error, Result};
 
 const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -272,32 +272,14 @@ impl Context {
             }
         }
     }
-}
 
-impl Client {
-    /// Runs `change` of `file`. If the result is dropped, a cleanup runs once nothing that `change` has sent can take
-    /// effect any more. Whatever waits for dropped changes waits for the cleanup too.
-    #[doc(hidden)]
-    pub fn run_with_cleanup<T>(
-        &self,
-        file: FileId,
-        change: impl Future<Output = T>,
-        create_cleanup: impl FnOnce() -> BoxFuture<'static, ()>,
-    ) -> impl Future<Output = T> {
-        self.context.run_with_cleanup(file, change, create_cleanup)
-    }
-
-    /// Runs `call`, which uses this client, until it ends or `cancellation` completes.
-    ///
-    /// After a cancellation it returns `None`, as soon as nothing that `call` has sent can take effect any more.
-    /// That takes up to 4 s. A change of size, and an append across a stripe unit's end, cannot be withdrawn, so it
-    /// waits for their outcome.
-    pub async fn run_until_cancelled<T>(
+    /// See [`crate::Client::run_until_cancelled`].
+    pub(crate) async fn run_until_cancelled<T>(
         &self,
         call: impl Future<Output = T>,
         cancellation: impl Future<Output = ()>,
     ) -> Option<T> {
-        let get_next_number = || self.context.pending_changes.dropped.lock().next_number;
+        let get_next_number = || self.pending_changes.dropped.lock().next_number;
         let first_number = tokio::select! {
             biased;
             result = call => return Some(result),
@@ -306,7 +288,7 @@ impl Client {
                 get_next_number()
             } => number,
         };
-        self.context.wait_for_dropped_changes(first_number..get_next_number(), None).await;
+        self.wait_for_dropped_changes(first_number..get_next_number(), None).await;
         None
     }
 }

@@ -52,3 +52,8 @@ pub const READ_ONLY_LEASE: Duration = Duration::from_secs(8);
 
 /// How often a storage server reports its version until the upgrade is finalized.
 pub const SERVER_VERSION_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns the least that any other clock advances while one clock advances by `duration`.
+pub fn shorten_by_rate_error(duration: Duration) -> Duration {
+    duration.mul_f64(1.0 - MAX_CLOCK_RATE_ERROR)
+}

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use stripefs_layout::BootTime;
 use stripefs_protocol::metadata::{LeaseRenewal, RenewLeases};
-use stripefs_protocol::timing::{LEASE_DURATION, LEASE_POLL_INTERVAL, UNREACHABLE_TIMEOUT};
+use stripefs_protocol::timing::{
+    LEASE_DURATION, LEASE_POLL_INTERVAL, UNREACHABLE_TIMEOUT, shorten_by_rate_error,
+};
 use stripefs_rpc::Lane;
 
 use super::CacheState;
-use crate::clock::shorten_by_rate_error;
 use crate::context::Context;
 use crate::session::Session;
 

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefs_layout::{BootTime, FileId, SessionId};
-use stripefs_protocol::metadata::{Open, User};
+use stripefs_protocol::metadata::{LayoutGrant, Open, User};
 
 use super::{Cache, CacheState, CachedFile};
 use crate::Result;
 use crate::context::Context;
-use crate::open_file::{OpenFile, ReadSource};
+use crate::session::{GrantTicket, SharedFile};
 
 /// It counts from the request, so the leader's rate of opens bounds the retained locks of all clients.
 const RETENTION_TIME: Duration = Duration::from_secs(10);
@@ -19,7 +19,7 @@ const MAX_RETAINED_FILE_COUNT: usize = 4096;
 const MAX_PERMIT_COUNT: usize = 16;
 
 pub(super) struct RetainedOpen {
-    file: Arc<OpenFile>,
+    file: Arc<dyn SharedFile>,
     /// The session that has the layout lock.
     session: SessionId,
     /// The users and access masks that the leader has permitted under this lease.
@@ -42,12 +42,13 @@ impl CacheState {
 
     fn retain_open(&mut self, lease_number: u64, open: RetainedOpen, now: BootTime) {
         let RetainedOpen { file, session, permits } = open;
-        let Some(cached) = self.files.get_mut(&file.id).filter(|cached| cached.lease_number == lease_number)
+        let Some(cached) =
+            self.files.get_mut(&file.get_id()).filter(|cached| cached.lease_number == lease_number)
         else {
             return;
         };
         let retained = cached.retained_open.get_or_insert_with(|| {
-            self.retention_queue.push_back((file.id, now + RETENTION_TIME));
+            self.retention_queue.push_back((file.get_id(), now + RETENTION_TIME));
             Box::new(RetainedOpen { file, session, permits: Vec::new() })
         });
         retained.permits.truncate(MAX_PERMIT_COUNT - 1);
@@ -70,22 +71,24 @@ impl Cache {
 
 impl Context {
     /// Keeps the layout and the page lease of a file that this client has created, for a `stat` or an open after its close.
-    pub(crate) fn retain_new_file(&self, file: &Arc<OpenFile>, session: SessionId) {
+    pub(crate) fn retain_new_file(&self, file: Arc<dyn SharedFile>, session: SessionId) {
         let mut state = self.cache.lock_state();
-        if let Some(cached) = state.get_file(file.id).filter(|_| self.check_open().is_ok()) {
+        if let Some(cached) = state.get_file(file.get_id()).filter(|_| self.check_open().is_ok()) {
             let (lease_number, open) =
-                (cached.lease_number, RetainedOpen { file: file.clone(), session, permits: Vec::new() });
+                (cached.lease_number, RetainedOpen { file, session, permits: Vec::new() });
             state.retain_open(lease_number, open, self.runtime.get_boot_time());
         }
     }
 
-    /// The caller holds a reference to the file's layout lock. `mask` has no write bit.
+    /// The caller holds a reference to the file's layout lock. `mask` has no write bit. `attach_file` gets
+    /// the number of the lease that preceded the grant.
     pub(crate) async fn open_for_reading(
         self: &Arc<Self>,
         user: &User,
         file: FileId,
         mask: u8,
-    ) -> Result<Arc<OpenFile>> {
+        attach_file: impl FnOnce(LayoutGrant, GrantTicket, Option<u64>) -> Arc<dyn SharedFile>,
+    ) -> Result<Arc<dyn SharedFile>> {
         let session = self.sessions.get_current().map(|session| session.id);
         // Without a quorum a deposed leader can grant the lock, so the list that its successor gets must have it.
         // This precedes the lease check, because the successor's reply empties the cache first.
@@ -107,11 +110,7 @@ impl Context {
         let build_call = |session| Open { user: user.clone(), session, file, mask, holder };
         let ticket = self.create_grant_ticket();
         let grant = Box::pin(self.call_in_session(build_call)).await?.grant;
-        let generation = grant.capability.generation;
-        let create_source = |(lease_number, location)| ReadSource { lease_number, generation, location };
-        let read_source = lease_number.zip(grant.read_source).map(create_source);
-        let open_file = OpenFile::attach(self, grant, ticket);
-        open_file.set_read_source(read_source);
+        let open_file = attach_file(grant, ticket, lease_number);
         if let Some((lease_number, session)) = lease_number.zip(session) {
             let now = self.runtime.get_boot_time();
             let mut state = self.cache.lock_state();

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stripefs_call_journal::Journal;
 use stripefs_layout::{BootTime, SessionId};
 use stripefs_protocol::metadata::{
     ALLOWANCE_DURATION, FileError, QuotaDecision, QuotaRevision, RequestAllowance,
 };
-use stripefs_protocol::timing::SESSION_TIMEOUT;
+use stripefs_protocol::timing::{SESSION_TIMEOUT, shorten_by_rate_error};
 
 use super::OpenFile;
-use crate::clock::shorten_by_rate_error;
-use crate::{Journal, Result};
+use crate::Result;
 
 const MIN_ALLOWANCE_BYTES: u64 = 256 << 10;
 const MAX_ALLOWANCE_BYTES: u64 = 4 << 30;

@@ -11,6 +11,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, ObjectId};
+use stripefs_page_lease::{Holder, LeaseState, ObjectReplies, PageCache, PageRecall};
 use stripefs_protocol::metadata::{AcquirePageLease, MetadataError};
 use stripefs_protocol::page_lease::*;
 use stripefs_protocol::timing::{
@@ -21,7 +22,6 @@ use stripefs_rpc::Lane;
 use super::OpenFile;
 use super::departure::Departure;
 use super::size::MAX_CONCURRENT_STAT_COUNT;
-use crate::page_lease::{LeaseState, ObjectReplies, PageCache, PageRecall};
 use crate::retry::create_unreachable_error;
 use crate::session::LeaderLease;
 use crate::{Error, Result};
@@ -92,6 +92,12 @@ impl OpenFile {
     pub(crate) fn get_page_loss_count(&self) -> u64 {
         let holder = self.page_lease_holder.lock().upgrade();
         holder.map_or(0, |holder| holder.access_state(|shared, _| shared.lease.loss_count))
+    }
+}
+
+impl Holder for LeaseHolder {
+    fn get_deadline(self: Arc<Self>) -> Option<BootTime> {
+        self.access_state(|shared, _| shared.lease.get_deadline())
     }
 }
 
@@ -188,10 +194,6 @@ impl LeaseHolder {
             shared.replaced.extend(shared.leader.take().map(Protection::Leader));
             shared.retire_replaced();
         });
-    }
-
-    pub(crate) fn get_deadline(self: &Arc<Self>) -> Option<BootTime> {
-        self.access_state(|shared, _| shared.lease.get_deadline())
     }
 
     /// Returns the number of times that the lease has been lost, or `None` if it is released.

@@ -26,6 +26,7 @@ mod replay;
 mod restore;
 mod restripe;
 mod seek;
+mod shared_file;
 mod size;
 mod view;
 mod whole_records;

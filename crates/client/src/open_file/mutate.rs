@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use stripefs_call_journal::MutationStep;
 use stripefs_flow::{Credit, Flow, MAX_SMALL_BYTES, SendCredit};
 use stripefs_layout::{ObjectId, Version};
 use stripefs_protocol::Capability;
@@ -17,7 +18,6 @@ use super::deadline::DeadlineExtension;
 use super::exactly_once::{CapabilityChoice, Decision, ExactlyOnce};
 use super::publish::ReachedSize;
 use super::{LockEpoch, OpenFile};
-use crate::handover::MutationStep;
 use crate::numbers::InFlightNumber;
 use crate::pending_changes::{Attempts, ChangeScope};
 use crate::retry::Retry;

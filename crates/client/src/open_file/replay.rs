@@ -4,6 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
+use stripefs_call_journal::{
+    MutationKind, MutationRecord, MutationStep, RecoveredFile, list_recovered_mutations,
+};
 use stripefs_layout::{FileId, Generation, Layout, ObjectId, Sequence, Striping, Timestamp, subtract_ranges};
 use stripefs_protocol::metadata::LayoutGrant;
 use stripefs_protocol::storage::Operation;
@@ -16,7 +20,6 @@ use super::write::{ObjectOperation, slice_payload};
 use super::{LockEpoch, OpenFile};
 use crate::Result;
 use crate::context::Context;
-use crate::handover::{MutationKind, MutationRecord, MutationStep, list_recovered_mutations};
 use crate::numbers::InFlightNumber;
 
 impl OpenFile {
@@ -138,23 +141,27 @@ impl OpenFile {
         }
         self.wait_for_recalls().await;
     }
+}
 
-    /// Returns once the predecessor's mutation was applied or never is. An empty one with its ID makes its
-    /// attempts duplicates.
-    pub(crate) async fn cancel_mutation(self: &Arc<Self>, record: MutationRecord) {
-        let runtime = &self.context.runtime;
-        if !record.is_pending(runtime.get_boot_time()) {
-            return;
-        }
-        let timeout = record.expiry - runtime.get_boot_time();
-        let (object, operation) = (record.object, Operation::Extend { size: 0 });
-        let mutation = Mutation { object, operation, capability: None, lock_epoch: self.get_lock_epoch() };
-        // After an error, this too waits for the predecessor's attempts to expire.
-        _ = runtime
-            .run_with_timeout(
-                timeout,
-                self.run_step(mutation, MutationStep::from_record(record), Default::default()),
-            )
-            .await;
+impl RecoveredFile for OpenFile {
+    /// An empty mutation with the same ID makes the predecessor's attempts duplicates.
+    fn cancel_mutation(self: Arc<Self>, record: MutationRecord) -> BoxFuture<'static, ()> {
+        Box::pin(async move {
+            let runtime = &self.context.runtime;
+            if !record.is_pending(runtime.get_boot_time()) {
+                return;
+            }
+            let timeout = record.expiry - runtime.get_boot_time();
+            let (object, operation) = (record.object, Operation::Extend { size: 0 });
+            let mutation =
+                Mutation { object, operation, capability: None, lock_epoch: self.get_lock_epoch() };
+            // After an error, this too waits for the predecessor's attempts to expire.
+            _ = runtime
+                .run_with_timeout(
+                    timeout,
+                    self.run_step(mutation, MutationStep::from_record(record), Default::default()),
+                )
+                .await;
+        })
     }
 }

@@ -1,5 +1,6 @@
 //! The layout locks that the client needs, and the updates that tell the metadata leader about them.
 
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
@@ -9,11 +10,24 @@ use stripefs_protocol::metadata::{LayoutLock, LayoutLockUpdate, Renewal};
 
 use super::page_leases::{FileLeases, SessionLeases};
 use crate::context::Context;
-use crate::open_file::OpenFile;
+
+/// The state that all handles of one file share, as far as the session and the cache need it.
+pub(crate) trait SharedFile: Any + Send + Sync {
+    fn get_id(&self) -> FileId;
+
+    /// The leader has revoked the layouts before `generation`.
+    fn notify_revocation(self: Arc<Self>, generation: Generation);
+
+    /// The layout lock is about to permit writes.
+    fn notify_first_writer(&self);
+
+    /// The leader has renewed or recalled the page lease.
+    fn notify_lease_change(&self);
+}
 
 #[derive(Default)]
 pub(super) struct Entry {
-    file: Weak<OpenFile>,
+    file: Option<Weak<dyn SharedFile>>,
     /// The generation of the cached layout, which is zero until the first grant arrives.
     generation: Generation,
     reference_count: usize,
@@ -28,7 +42,7 @@ impl Entry {
     }
 }
 
-/// No `Arc<OpenFile>` may be dropped while this table is locked, because that drops a reference.
+/// No [`SharedFile`] may be dropped while this table is locked, because that drops a reference.
 #[derive(Default)]
 pub(crate) struct LayoutLockTable {
     pub(super) entries: BTreeMap<FileId, Entry>,
@@ -45,13 +59,13 @@ impl LayoutLockTable {
         self.entries.is_empty()
     }
 
-    pub(crate) fn get_file(&self, file: FileId) -> Option<Arc<OpenFile>> {
-        self.entries.get(&file)?.file.upgrade()
+    pub(crate) fn get_shared_file(&self, file: FileId) -> Option<Arc<dyn SharedFile>> {
+        self.entries.get(&file)?.file.as_ref()?.upgrade()
     }
 
     /// The caller holds a reference to the lock of `file`.
-    pub(crate) fn insert_file(&mut self, file: &Arc<OpenFile>) {
-        self.entries.entry(file.id).or_default().file = Arc::downgrade(file);
+    pub(crate) fn insert_file(&mut self, file: &Arc<impl SharedFile>) {
+        self.entries.entry(file.get_id()).or_default().file = Some(Arc::downgrade(file) as _);
     }
 
     pub(crate) fn get_mode(&self, file: FileId) -> AccessMode {
@@ -120,14 +134,14 @@ impl LayoutLockTable {
     }
 
     /// Returns the files whose lock is revoked, with the new generations. Their update follows the new layout.
-    pub(super) fn apply_renewal(&mut self, renewal: &Renewal) -> Vec<(Weak<OpenFile>, Generation)> {
+    pub(super) fn apply_renewal(&mut self, renewal: &Renewal) -> Vec<(Weak<dyn SharedFile>, Generation)> {
         self.is_reasserting = false;
         self.changed_files.extend(&renewal.unsettled_files);
         let mut revoked_files = Vec::new();
         for &(file, generation) in &renewal.revocations {
             match self.entries.get(&file) {
                 Some(entry) if entry.generation < generation => {
-                    revoked_files.push((entry.file.clone(), generation))
+                    revoked_files.extend(entry.file.clone().map(|file| (file, generation)))
                 }
                 _ => drop(self.changed_files.insert(file)),
             }
@@ -148,9 +162,9 @@ impl LayoutLockReference {
     pub(crate) fn new(context: &Arc<Context>, file: FileId, mode: AccessMode) -> Self {
         let mut table = context.sessions.layout_locks.lock();
         let is_first_writer = mode == AccessMode::ReadWrite && table.get_mode(file) != mode;
-        let open_file = table.get_file(file);
+        let open_file = table.get_shared_file(file);
         if is_first_writer && let Some(open_file) = &open_file {
-            open_file.end_allowance();
+            open_file.notify_first_writer();
         }
         table.add_reference(file, mode);
         drop(table);

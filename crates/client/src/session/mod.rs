@@ -9,19 +9,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-pub(crate) use layout_locks::LayoutLockReference;
-use layout_locks::LayoutLockTable;
+pub(crate) use layout_locks::{LayoutLockReference, LayoutLockTable, SharedFile};
 pub(crate) use page_leases::{GrantTicket, LeaderLease};
 use parking_lot::Mutex;
 use stripefs_flow::Rounds;
 use stripefs_layout::{BootTime, SessionId};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{CloseSession, MetadataError, OpenSession, QuotaRevision, RenewSession};
-use stripefs_protocol::timing::{SESSION_POLL_INTERVAL, SESSION_TIMEOUT, UNREACHABLE_TIMEOUT};
+use stripefs_protocol::timing::{
+    SESSION_POLL_INTERVAL, SESSION_TIMEOUT, UNREACHABLE_TIMEOUT, shorten_by_rate_error,
+};
 use stripefs_rpc::Lane;
 use tokio::sync::Notify;
 
-use crate::clock::shorten_by_rate_error;
 use crate::context::Context;
 use crate::{Error, Result};
 
@@ -265,7 +265,7 @@ impl Context {
                     self.apply_page_renewal(&renewal, send_time);
                     let revoked_files = self.sessions.layout_locks.lock().apply_renewal(&renewal);
                     for (file, generation) in revoked_files {
-                        file.upgrade().inspect(|file| file.handle_revocation(generation));
+                        file.upgrade().into_iter().for_each(|file| file.notify_revocation(generation));
                     }
                 }
                 Err(error) => {

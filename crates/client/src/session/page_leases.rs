@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefs_layout::{BootTime, FileId, Generation};
+use stripefs_page_lease::get_deadline;
 use stripefs_protocol::metadata::{LayoutGrant, Renewal};
 use stripefs_protocol::page_lease::SizeBound;
 use stripefs_protocol::timing::{PAGE_LEASE_DURATION, PAGE_LEASE_POLL_INTERVAL, SESSION_POLL_INTERVAL};
 
 use super::layout_locks::LayoutLockTable;
 use crate::context::Context;
-use crate::page_lease::get_deadline;
 
 /// How much later than the leader's hold time a renewal may return before it is overdue.
 const RENEWAL_SLACK: Duration = Duration::from_millis(300);
@@ -139,9 +139,10 @@ impl Context {
         if table.renew_page_leases(&renewal.page_recalls, send_time, now) {
             self.sessions.recall_acknowledged.notify_one();
         }
-        let files: Vec<_> = changed_files.into_iter().filter_map(|file| table.get_file(file)).collect();
+        let files: Vec<_> =
+            changed_files.into_iter().filter_map(|file| table.get_shared_file(file)).collect();
         drop(table);
-        files.iter().for_each(|file| file.lease_changed.notify_waiters());
+        files.iter().for_each(|file| file.notify_lease_change());
     }
 
     pub(crate) fn create_grant_ticket(&self) -> GrantTicket {

@@ -9,27 +9,35 @@ use std::time::Duration;
 
 use stripefs_layout::{BootTime, ClientId};
 use stripefs_protocol::page_lease::*;
-use stripefs_protocol::timing::{PAGE_LEASE_DURATION, SUBSCRIPTION_INTERVAL};
+use stripefs_protocol::timing::{
+    PAGE_LEASE_DURATION, PAGE_LEASE_MARGIN, SUBSCRIPTION_INTERVAL, shorten_by_rate_error,
+};
 
-use super::{PageRecall, get_deadline};
+use crate::cache::PageRecall;
 
 const LEVEL_COUNT: usize = PageLeaseLevel::WritablePages as usize + 1;
 /// A holder subscribes by itself once the shared subscriptions would protect it for less than this.
 const SHARED_RESERVE: Duration = Duration::from_millis(1250);
 
+/// Returns the local time at which the invalidation must start, for a lease that a server extends by `duration`
+/// from a time after `send_time`.
+pub fn get_deadline(send_time: BootTime, duration: Duration) -> BootTime {
+    send_time + shorten_by_rate_error(duration).saturating_sub(PAGE_LEASE_MARGIN)
+}
+
 /// What all objects of one generation have answered to a subscription.
-pub(crate) struct ObjectReplies {
-    pub(crate) subscriber: Subscriber,
+pub struct ObjectReplies {
+    pub subscriber: Subscriber,
     /// The [`HolderDigest::version`] of the requests.
-    pub(crate) holder_version: u64,
-    pub(crate) send_time: BootTime,
+    pub holder_version: u64,
+    pub send_time: BootTime,
     /// A time on the coordinator's clock that preceded `send_time`.
-    pub(crate) coordinator_time: BootTime,
-    pub(crate) size: SizeBound,
-    pub(crate) is_sealed: bool,
+    pub coordinator_time: BootTime,
+    pub size: SizeBound,
+    pub is_sealed: bool,
     /// The size that this client's own changes have reached.
-    pub(crate) own_size: SizeBound,
-    pub(crate) replies: Vec<Subscribed>,
+    pub own_size: SizeBound,
+    pub replies: Vec<Subscribed>,
 }
 
 /// A lease at one coordinator.
@@ -52,8 +60,8 @@ struct Enrollment {
 }
 
 #[derive(Default)]
-pub(crate) struct LeaseState {
-    pub(crate) requested_level: Option<PageLeaseLevel>,
+pub struct LeaseState {
+    pub requested_level: Option<PageLeaseLevel>,
     /// The highest level that the cache relies on.
     used_level: Option<PageLeaseLevel>,
     /// Covers every level.
@@ -62,13 +70,13 @@ pub(crate) struct LeaseState {
     /// The last generation in which every earlier change was recalled, and the size that the cache knows.
     known_size: SizeBound,
     is_lost: bool,
-    pub(crate) loss_count: u64,
+    pub loss_count: u64,
     /// The number of each unfinished recall, with the deadline by which it must finish.
     pending_recalls: BTreeMap<u64, Option<BootTime>>,
-    pub(crate) last_recall_number: u64,
+    pub last_recall_number: u64,
     enrollment: Option<Enrollment>,
     /// Recalls to pass to the cache, each with its number.
-    pub(crate) outputs: Vec<(u64, PageRecall)>,
+    pub outputs: Vec<(u64, PageRecall)>,
 }
 
 impl LeaseState {
@@ -78,16 +86,16 @@ impl LeaseState {
     }
 
     /// Returns `None` if the cache relies on nothing.
-    pub(crate) fn get_deadline(&self) -> Option<BootTime> {
+    pub fn get_deadline(&self) -> Option<BootTime> {
         Some(self.get_level_deadline(self.used_level.filter(|_| !self.is_lost)?))
     }
 
-    pub(crate) fn get_known_size(&self) -> SizeBound {
+    pub fn get_known_size(&self) -> SizeBound {
         self.known_size
     }
 
     /// Returns whether the cache may now rely on `level`.
-    pub(crate) fn use_level(&mut self, level: PageLeaseLevel, now: BootTime) -> bool {
+    pub fn use_level(&mut self, level: PageLeaseLevel, now: BootTime) -> bool {
         self.requested_level = self.requested_level.max(Some(level));
         let level = self.used_level.map_or(level, |used| used.max(level));
         let is_valid = !self.is_lost && now < self.get_level_deadline(level);
@@ -97,7 +105,7 @@ impl LeaseState {
         is_valid
     }
 
-    pub(crate) fn check_expiry(&mut self, now: BootTime) {
+    pub fn check_expiry(&mut self, now: BootTime) {
         if self.get_deadline().is_some_and(|deadline| deadline <= now) {
             (self.is_lost, self.loss_count) = (true, self.loss_count + 1);
             self.pending_recalls.values_mut().for_each(|deadline| *deadline = None);
@@ -122,22 +130,22 @@ impl LeaseState {
         }
     }
 
-    pub(crate) fn finish_recall(&mut self, number: u64) {
+    pub fn finish_recall(&mut self, number: u64) {
         self.pending_recalls.remove(&number);
     }
 
-    pub(crate) fn has_finished_recalls(&self, last_number: u64) -> bool {
+    pub fn has_finished_recalls(&self, last_number: u64) -> bool {
         self.pending_recalls.range(..=last_number).next().is_none()
     }
 
     /// Sets the deadline of the leader's lease, which is zero without one.
-    pub(crate) fn set_leader_deadline(&mut self, deadline: BootTime, now: BootTime) {
+    pub fn set_leader_deadline(&mut self, deadline: BootTime, now: BootTime) {
         self.leader_deadline = deadline;
         self.check_renewal(now);
     }
 
     /// Precedes the release of all coordinators.
-    pub(crate) fn clear_coordinator_deadlines(&mut self) {
+    pub fn clear_coordinator_deadlines(&mut self) {
         self.coordinator_deadlines = Default::default();
     }
 
@@ -157,7 +165,7 @@ impl LeaseState {
     }
 
     /// Recalls `ranges`, and the growth to `size` if that is in the known generation.
-    pub(crate) fn recall_growth(&mut self, size: SizeBound, mut ranges: Vec<Range<u64>>) {
+    pub fn recall_growth(&mut self, size: SizeBound, mut ranges: Vec<Range<u64>>) {
         let has_grown = size.generation == self.known_size.generation && size > self.known_size;
         if has_grown {
             // The last page has zeros after the old size, where an append's overflow may now be.
@@ -169,7 +177,7 @@ impl LeaseState {
     }
 
     /// Precedes the use of a lease that the leader granted when the file had `size`.
-    pub(crate) fn adopt_leader_lease(&mut self, size: SizeBound) {
+    pub fn adopt_leader_lease(&mut self, size: SizeBound) {
         // No other client has changed the file since the grant, but anything may have happened before it.
         if size.generation > self.known_size.generation {
             self.known_size = size;
@@ -184,12 +192,12 @@ impl LeaseState {
     }
 
     /// Returns the coordinator that has answered, with its holders.
-    pub(crate) fn leave_coordinator(&mut self) -> Option<(CoordinatorId, HolderDigest)> {
+    pub fn leave_coordinator(&mut self) -> Option<(CoordinatorId, HolderDigest)> {
         self.enrollment.take().map(|enrollment| (enrollment.reply.coordinator, enrollment.reply.holders))
     }
 
     /// Returns what the next poll tells the coordinator.
-    pub(crate) fn take_progress(&mut self) -> Option<HolderProgress> {
+    pub fn take_progress(&mut self) -> Option<HolderProgress> {
         let first_pending = self.pending_recalls.keys().next().copied().unwrap_or(u64::MAX);
         let enrollment = self.enrollment.as_mut()?;
         while let Some((round, _)) =
@@ -201,12 +209,12 @@ impl LeaseState {
         Some(HolderProgress { coordinator, acknowledged_round, report: enrollment.report.take() })
     }
 
-    pub(crate) fn has_report(&self) -> bool {
+    pub fn has_report(&self) -> bool {
         self.enrollment.as_ref().is_some_and(|enrollment| enrollment.report.is_some())
     }
 
     /// Returns the number of the last recall that the next poll would acknowledge.
-    pub(crate) fn get_awaited_recall(&self) -> u64 {
+    pub fn get_awaited_recall(&self) -> u64 {
         let last_round = self.enrollment.as_ref().and_then(|enrollment| enrollment.pending_rounds.back());
         last_round.map_or(0, |(_, number)| *number)
     }
@@ -214,7 +222,7 @@ impl LeaseState {
     /// Records a reply to a poll with `level`. [`Self::apply_recalls`] follows.
     ///
     /// If the server has restarted, returns its previous ID with the holders that it had.
-    pub(crate) fn record_poll_reply(
+    pub fn record_poll_reply(
         &mut self,
         level: PageLeaseLevel,
         reply: &Recalls,
@@ -246,14 +254,14 @@ impl LeaseState {
 
     /// Returns whether a subscription has succeeded in the generation of the last reply, or in a later one. Only
     /// the objects know whether a truncate came with that generation.
-    pub(crate) fn can_apply_recalls(&self) -> bool {
+    pub fn can_apply_recalls(&self) -> bool {
         self.enrollment.as_ref().is_some_and(|enrollment| {
             enrollment.subscription.is_some()
                 && enrollment.reply.size.generation <= self.known_size.generation
         })
     }
 
-    pub(crate) fn apply_recalls(&mut self, reply: Recalls, send_time: BootTime, now: BootTime) {
+    pub fn apply_recalls(&mut self, reply: Recalls, send_time: BootTime, now: BootTime) {
         let Some(is_new) = self.enrollment.as_ref().map(|enrollment| reply.round > enrollment.issued_round)
         else {
             return;
@@ -274,7 +282,7 @@ impl LeaseState {
 
     /// Returns the subscriber of the next subscription, the coordinator's holders and clock at one instant, and when
     /// the subscription is due.
-    pub(crate) fn plan_subscription(
+    pub fn plan_subscription(
         &self,
         client: ClientId,
     ) -> Option<(Subscriber, (HolderDigest, BootTime), BootTime)> {
@@ -299,7 +307,7 @@ impl LeaseState {
         ))
     }
 
-    pub(crate) fn apply_subscription(&mut self, objects: ObjectReplies, now: BootTime) {
+    pub fn apply_subscription(&mut self, objects: ObjectReplies, now: BootTime) {
         let ObjectReplies {
             subscriber,
             holder_version,
@@ -365,7 +373,7 @@ impl LeaseState {
     }
 
     /// Returns whether the coordinator protects all that was requested, so that earlier protection can end.
-    pub(crate) fn is_enrolled(&self) -> bool {
+    pub fn is_enrolled(&self) -> bool {
         self.enrollment
             .as_ref()
             .and_then(|enrollment| enrollment.poll.zip(enrollment.subscription))

@@ -2,63 +2,22 @@
 //! for their expiry.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use stripefs_handover::{Persistent, Record, RecordKind};
+use stripefs_handover::Record;
 use stripefs_layout::FileId;
-use stripefs_protocol::Capability;
-use stripefs_protocol::page_lease::{CoordinatorId, HolderDigest, HolderId, ReleasePageLease};
-use stripefs_rpc::Lane;
+use stripefs_protocol::page_lease::ReleasePageLease;
 
 use crate::Client;
 use crate::context::Context;
+use crate::handover::PageLeaseRecord;
 use crate::session::LeaderLease;
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct PageLeaseRecord {
-    coordinator: SocketAddr,
-    capability: Capability,
-    pub(super) holder: HolderId,
-}
-
-impl Persistent for PageLeaseRecord {
-    const KIND: RecordKind = RecordKind::PageLease;
-}
 
 impl PageLeaseRecord {
     fn release_lease(&self, context: &Arc<Context>) {
         let Self { coordinator, capability, holder } = *self;
         let (owner, call) = (context.clone(), ReleasePageLease { capability, holder });
         context.runtime.spawn(async move { _ = owner.release_page_lease(coordinator, call).await });
-    }
-}
-
-impl Context {
-    /// Must precede the first request of `holder` to `coordinator`.
-    pub(crate) fn record_page_lease(
-        &self,
-        coordinator: SocketAddr,
-        capability: Capability,
-        holder: HolderId,
-    ) {
-        if let Some(handover) = self.handover.get() {
-            let record = handover.store.insert(&PageLeaseRecord { coordinator, capability, holder });
-            handover.page_leases.lock().insert(holder, record);
-        }
-    }
-
-    /// Returns the coordinator with its remaining holders, or `None` if it fails and the lease must expire there.
-    pub(crate) async fn release_page_lease(
-        &self,
-        coordinator: SocketAddr,
-        call: ReleasePageLease,
-    ) -> Option<(CoordinatorId, HolderDigest)> {
-        let holder = call.holder;
-        let result = self.transport.call(coordinator, Lane::Control, call).await;
-        self.handover.get().and_then(|handover| handover.page_leases.lock().remove(&holder));
-        result.ok()
     }
 }
 

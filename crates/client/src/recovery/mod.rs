@@ -2,28 +2,25 @@
 //!
 //! The successor has a new client ID and empty caches. It uses the old ID only to repeat what was in flight.
 
-mod journal;
 mod page_leases;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-pub use journal::Journal;
-pub(crate) use journal::{ChangeKind, MutationKind, MutationRecord, MutationStep, list_recovered_mutations};
-use journal::{ChangeRecord, RecoveredMutation, Steps};
-use page_leases::PageLeaseRecord;
 pub use page_leases::RecoveredPageLeases;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use stripefs_handover::{Persistent, Record, RecordKind, Store, StoreError};
-use stripefs_layout::{BootTime, FileId, SessionId};
+use stripefs_call_journal::{
+    CancellationPlan, ChangeKind, ChangeRecord, Journal, MutationRecord, RecoveredCalls,
+};
+use stripefs_handover::{Store, StoreError};
+use stripefs_layout::{BootTime, FileId};
 use stripefs_protocol::metadata::{FileLock, LockFamily, LockKind, RequestId, SetFileLock};
-use stripefs_protocol::page_lease::HolderId;
 
 use crate::context::Context;
 use crate::file::HandleRecord;
+use crate::handover::{Handover, PageLeaseRecord, SessionRecord};
 use crate::open_file::{LockTableRecord, OpenFile};
 use crate::session::Session;
 use crate::{Client, File};
@@ -34,52 +31,7 @@ const RECOVERED_CALL_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Above the number of every real request.
 const FENCE_NUMBER: u64 = u64::MAX / 2;
 
-#[derive(Serialize, Deserialize)]
-struct SessionRecord {
-    id: SessionId,
-    lease_end: BootTime,
-}
-
-impl Persistent for SessionRecord {
-    const KIND: RecordKind = RecordKind::Session;
-}
-
-pub(crate) struct Handover {
-    store: Store,
-    session: Mutex<Option<Record<SessionRecord>>>,
-    page_leases: Mutex<BTreeMap<HolderId, Record<PageLeaseRecord>>>,
-    /// The predecessor's calls that have not been repeated, by their ID.
-    recovered_calls: Mutex<BTreeMap<u64, Steps>>,
-}
-
 impl Context {
-    /// Stores `value` in `record`, if this client can have a successor.
-    pub(crate) fn write_record<T: Persistent>(
-        &self,
-        record: &mut Option<Record<T>>,
-        value: impl FnOnce() -> T,
-    ) {
-        match (self.handover.get(), &mut *record) {
-            (Some(_), Some(record)) => record.update(&value()),
-            (Some(handover), None) => *record = Some(handover.store.insert(&value())),
-            (None, _) => {}
-        }
-    }
-
-    pub(crate) fn record_session(&self, session: &Session) {
-        if let Some(handover) = self.handover.get().filter(|_| !session.has_ended()) {
-            let create_record = || SessionRecord { id: session.id, lease_end: session.get_lease_end() };
-            self.write_record(&mut handover.session.lock(), create_record);
-        }
-    }
-
-    /// Makes a successor cancel the lock request `id`, until the result is dropped. Repeating a lock request is
-    /// harmless, but a late one could undo a newer one.
-    pub(crate) fn record_lock_request(&self, id: RequestId, file: FileId) -> Option<Record<ChangeRecord>> {
-        let record = ChangeRecord { call: 0, kind: ChangeKind::SetFileLock, file, id };
-        self.handover.get().map(|handover| handover.store.insert(&record))
-    }
-
     /// Uses up `id` with a change that has no effect, unless the leader has already applied another one.
     async fn send_empty_change(self: &Arc<Self>, id: RequestId) {
         let build_call = |session| {
@@ -95,9 +47,7 @@ impl Context {
     /// Returns whether an attempt of the predecessor can still change `file`, and no call has taken it over.
     fn has_orphaned_attempt(&self, file: FileId) -> bool {
         let (Some(handover), now) = (self.handover.get(), self.runtime.get_boot_time()) else { return false };
-        let calls = handover.recovered_calls.lock();
-        let mut records = calls.values().flat_map(|steps| &steps.recovered_mutations).map(|step| &step.value);
-        records.any(|record| record.capability.file == file && record.is_pending(now))
+        handover.recovered_calls.lock().has_pending_attempt(file, now)
     }
 
     /// Keeps this client from releasing a lock on `file` before `change` has ended.
@@ -119,12 +69,8 @@ impl Context {
         Ok(files)
     }
 
-    pub(crate) fn find_open_file(&self, file: FileId) -> Option<Arc<OpenFile>> {
-        self.sessions.layout_locks.lock().get_file(file)
-    }
-
     fn recover_calls(self: &Arc<Self>, handover: &Handover) -> Result<(), StoreError> {
-        let mut calls = BTreeMap::<u64, Steps>::new();
+        let mut calls = RecoveredCalls::default();
         for (record, value) in handover.store.take_records::<ChangeRecord>()? {
             if value.kind == ChangeKind::SetFileLock {
                 let context = self.clone();
@@ -133,23 +79,22 @@ impl Context {
                     drop(record);
                 });
             } else {
-                calls.entry(value.call).or_default().add_recovered_change(record, value);
+                calls.add_change(record, value);
             }
         }
-        let mut files = BTreeMap::new();
+        let mut files = BTreeSet::new();
         for (record, value) in handover.store.take_records::<MutationRecord>()? {
             let Some(file) = self.find_open_file(value.capability.file) else { continue };
-            let step = RecoveredMutation {
-                record,
-                value,
-                file: Arc::downgrade(&file),
-                _layout_hold: file.hold_frozen_objects(),
-            };
-            calls.entry(step.value.call).or_default().recovered_mutations.push(step);
-            files.insert(file.id, self.clone());
+            calls.add_mutation(
+                (record, value),
+                Arc::downgrade(&file) as _,
+                Box::new(file.hold_frozen_objects()),
+            );
+            files.insert(file.id);
         }
         *handover.recovered_calls.lock() = calls;
-        for (file, context) in files {
+        for file in files {
+            let context = self.clone();
             self.delay_unlocks(file, async move {
                 while context.has_orphaned_attempt(file) {
                     context.runtime.sleep(RECOVERED_CALL_POLL_INTERVAL).await;
@@ -191,7 +136,19 @@ impl Client {
         Ok(files)
     }
 
-    fn take_recovered_calls(&self) -> BTreeMap<u64, Steps> {
+    /// Returns the journal of the call with the ID `call`, which has the predecessor's records if it is a
+    /// repetition.
+    ///
+    /// # Panics
+    ///
+    /// Unless it follows [`Self::recover_state`].
+    #[doc(hidden)]
+    pub fn open_journal(&self, call: u64, is_repetition: bool) -> Journal {
+        let handover = self.context.handover.get().expect("the client has a store");
+        handover.recovered_calls.lock().open_journal(&handover.store, call, is_repetition)
+    }
+
+    fn take_recovered_calls(&self) -> RecoveredCalls {
         let handover = self.context.handover.get();
         handover.map(|handover| std::mem::take(&mut *handover.recovered_calls.lock())).unwrap_or_default()
     }
@@ -206,18 +163,10 @@ impl Client {
     #[doc(hidden)]
     pub async fn cancel_recovered_calls(&self) {
         let (context, Some(handover)) = (&self.context, self.context.handover.get()) else { return };
-        let (mut clients, mut cancellations) = (std::collections::BTreeSet::new(), Vec::new());
-        let (mut truncated_files, mut appended_files) = (Vec::new(), BTreeMap::new());
-        for steps in handover.recovered_calls.lock().values() {
-            truncated_files.extend(steps.list_truncated_files());
-            let appends = steps
-                .recovered_mutations
-                .iter()
-                .filter(|step| matches!(step.value.kind, MutationKind::Append { .. }));
-            appended_files.extend(appends.filter_map(|step| step.file.upgrade()).map(|file| (file.id, file)));
-            clients.extend(steps.list_change_ids().map(|id| id.client));
-            cancellations.extend(steps.recovered_mutations.iter().map(RecoveredMutation::cancel));
-        }
+        let CancellationPlan { clients, cancellations, truncated_files, appended_files } =
+            handover.recovered_calls.lock().plan_cancellation();
+        let appended_files =
+            Vec::from_iter(appended_files.into_iter().filter_map(|file| context.find_open_file(file)));
         // The leader refuses every request below a client's watermark.
         let fences = clients.into_iter().map(|client| {
             context.send_empty_change(RequestId { client, number: FENCE_NUMBER, watermark: FENCE_NUMBER })
@@ -231,7 +180,7 @@ impl Client {
         });
         futures::join!(
             join_all(truncates),
-            join_all(appended_files.values().map(OpenFile::finish_recovered_append))
+            join_all(appended_files.iter().map(OpenFile::finish_recovered_append))
         );
         drop(self.take_recovered_calls());
     }
