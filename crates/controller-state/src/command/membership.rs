@@ -153,6 +153,22 @@ pub fn set_server_state(
     Ok(())
 }
 
+pub fn declare_target_lost(
+    transaction: &mut dyn Transaction,
+    id: TargetId,
+    registration: Epoch,
+) -> Result<(), UpdateError> {
+    let TargetMembership { target, server } = TargetMembership::load(transaction, id)?;
+    crate::error::check_condition(
+        server.registration == registration,
+        "the target's server has registered again",
+    )?;
+    TARGETS.put_row(transaction, &id, &TargetRecord { is_lost: true, ..target });
+    let counters = Counters::load(transaction)?;
+    store_membership_change(transaction, counters);
+    Ok(())
+}
+
 /// Has no effect if the drain was cancelled meanwhile.
 pub fn record_drain_size(
     transaction: &mut dyn Transaction,

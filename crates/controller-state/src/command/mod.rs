@@ -96,6 +96,11 @@ pub enum Command {
     /// Like `SetTier`, for a location that lacks the existing copies.
     AbandonCopies(Box<tier::SetTier>),
     InvalidateAbandonedCopies,
+    /// The process with this registration does not serve the target.
+    DeclareTargetLost {
+        target: TargetId,
+        registration: Epoch,
+    },
 }
 
 impl Command {
@@ -132,6 +137,9 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
         Command::AdmitPartialServer(command) => lineage::admit_partial_server(transaction, command),
         Command::FinishTargetCheck { target, registration, check } => {
             lineage::finish_target_check(transaction, target, registration, check)
+        }
+        Command::DeclareTargetLost { target, registration } => {
+            membership::declare_target_lost(transaction, target, registration)
         }
         Command::SaveHistory(part) => saved_history::save_part(transaction, part),
         Command::BeginTimeline(id) => timeline::begin_timeline(transaction, id),

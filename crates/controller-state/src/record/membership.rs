@@ -51,7 +51,7 @@ pub struct TargetRecord {
     pub rollback_epoch: Epoch,
     /// Some write set with this target may still have an epoch below `rollback_epoch`.
     pub needs_rollback_check: bool,
-    /// Its server last registered without this disk.
+    /// Its server last registered without this disk, or an administrator has declared it lost since.
     pub is_lost: bool,
 }
 
@@ -79,7 +79,7 @@ impl TargetMembership {
             && (state == ServerState::Active || (allows_draining && state == ServerState::Draining))
     }
 
-    /// Returns whether what the target reported in `epoch` still holds. A restart, the loss of the disk
+    /// Returns whether what the target reported in `epoch` still holds. A restart, also without the disk,
     /// and the removal of the server each raise the registration.
     pub fn is_unchanged_since(&self, epoch: Epoch) -> bool {
         self.server.registration <= epoch

@@ -122,6 +122,35 @@ impl Controller {
         Ok(())
     }
 
+    /// Fails with `Unavailable` while a lease on a replica of the failed target may last.
+    pub async fn declare_target_lost(&self, target: stripefs_layout::TargetId) -> Result<(), MetadataError> {
+        if !self.get_cluster_version().is_current() {
+            return Err(MetadataError::from_pending_finalization("`server declare-lost`"));
+        }
+        let registration = self.read_state(|_, _| {
+            let cluster = self.cluster.read();
+            Ok(match cluster.targets.get(&target) {
+                None => Err(MetadataError::InvalidRequest(format!("no target has the ID {target}"))),
+                Some(_) if cluster.is_omitted(target) || cluster.has_stopped_serving(target) => {
+                    Ok(cluster.get_registration(target))
+                }
+                Some(state) if state.health == DiskHealth::Failed => {
+                    Err(MetadataError::Unavailable(format!("the leases on target {target} have not ended")))
+                }
+                Some(_) => Err(MetadataError::InvalidRequest(format!(
+                    "the server of target {target} may still serve it; only a target that has failed, or that its server \
+                     has started without, can be declared lost"
+                ))),
+            })
+        })??;
+        self.propose_command(&Command::DeclareTargetLost { target, registration }).await?;
+        tracing::warn!(%target, "declared a target lost");
+        // Loads the new record into the cluster map.
+        self.read_state(|_, _| Ok(()))?;
+        self.announce_topology_change();
+        Ok(())
+    }
+
     pub async fn set_revocation(&self, request: SetRevocation) -> Result<(), MetadataError> {
         self.propose_command(&Command::SetRevocation(request)).await
     }

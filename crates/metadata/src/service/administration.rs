@@ -101,6 +101,9 @@ impl Leader {
             Request::SetSlowdownBudget(request) => {
                 encode_response::<SetSlowdownBudget>(controller.set_slowdown_budget(request).await?)
             }
+            Request::DeclareTargetLost(request) => {
+                encode_response::<DeclareTargetLost>(controller.declare_target_lost(request.target).await?)
+            }
             Request::SetServerState(request) => {
                 encode_response::<SetServerState>(controller.set_server_state(request).await?)
             }

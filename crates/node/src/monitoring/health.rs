@@ -217,7 +217,7 @@ pub fn evaluate_health_checks(status: &ClusterStatus, scrubs: &[ReportScrub]) ->
         Severity::Warning,
         "TARGET_STALLED",
         summarize_subjects(find_targets(|target| target.health == DiskHealth::Stalled)),
-        "check the disk and the server's kernel log",
+        "check the disk and the server's kernel log; `server declare-lost` ends the wait for one that hangs at the start",
     );
     let overdue_data = list_unverified_data(status, scrubs).into_iter().filter(|data| data.age > data.period);
     add_check(

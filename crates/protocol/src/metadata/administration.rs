@@ -66,11 +66,19 @@ define_requests! {
         FindPendingWork => Option<String>,
         ListScrubReports => Vec<ReportScrub>,
         ListSharedSlices => Option<SharedSlicePage>,
+        DeclareTargetLost => (),
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStatus;
+
+/// Ends the wait for a disk that has failed, or that its server could not open in time. The disk counts again once its
+/// server registers with it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DeclareTargetLost {
+    pub target: stripefs_layout::TargetId,
+}
 
 /// Describes some work that the leader has yet to finish in the background, if there is any.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,12 +10,15 @@ use stripefs_cli_common::connection::ClusterSelector;
 use stripefs_cli_common::progress::wait_for_drain;
 use stripefs_cli_common::server_list::{convert_to_json, format_servers, select_servers};
 use stripefs_client::Administration;
+use stripefs_layout::TargetId;
 use stripefs_local::NodeKind;
 use stripefs_node::configuration::{ProcessSettings, ServerSettings};
 use stripefs_node::daemon::run_storage_server;
 use stripefs_node::monitoring::drains::format_drains;
 use stripefs_node::monitoring::servers::count_replicas;
-use stripefs_protocol::metadata::{ServerState, ServerStatus, SetServerState, StopBlocker};
+use stripefs_protocol::metadata::{
+    DeclareTargetLost, ServerState, ServerStatus, SetServerState, StopBlocker,
+};
 use stripefs_terminal::output::{
     ProgressUnit, create_progress_bar, escape_text, join_items, print_diagnostic, print_json, print_line,
 };
@@ -24,6 +27,8 @@ use super::server_checks::{CheckArguments, list_stop_blockers};
 use crate::commands::runtime::run_async;
 use crate::commands::setup::cluster::LocalServerArguments;
 
+/// Outlasts the leases on a target that has just failed.
+const LEASE_END_TIMEOUT: Duration = Duration::from_secs(30);
 const REPORT_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Subcommand)]
@@ -55,6 +60,12 @@ pub enum ServerCommand {
     },
     Drain(DrainArguments),
     Remove(RemoveArguments),
+    /// Stop waiting for a disk that has failed or has hung since its server's start, and continue from the other copies
+    #[command(after_help = "Example:\n  stripefs server declare-lost 13")]
+    DeclareLost {
+        /// The target's ID, as `status` shows it
+        target: u32,
+    },
     /// Succeed if every file stays readable and writable while these servers are stopped together
     #[command(after_help = "Example:\n  stripefs server ok-to-stop 4-7")]
     OkToStop(CheckArguments),
@@ -187,6 +198,15 @@ impl RemoveArguments {
     }
 }
 
+async fn declare_target_lost(selector: &ClusterSelector, target: TargetId) -> Result<()> {
+    let (administration, start_time) = (selector.connect_administration().await?, Instant::now());
+    while let Err(error) = administration.call(DeclareTargetLost { target }).await {
+        ensure!(error.is_retryable() && start_time.elapsed() < LEASE_END_TIMEOUT, error);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    print_line(format_args!("declared target {target} lost"))
+}
+
 async fn print_servers(selector: &ClusterSelector, is_json: bool) -> Result<()> {
     let servers = selector.connect_administration().await?.get_status().await?.servers;
     if is_json {
@@ -217,6 +237,7 @@ impl ServerCommand {
             Self::Drain(arguments) => run_async(arguments.run_command(selector)),
             Self::OkToStop(arguments) => run_async(arguments.check_stop(selector)),
             Self::SafeToDestroy(arguments) => run_async(arguments.check_destruction(selector)),
+            Self::DeclareLost { target } => run_async(declare_target_lost(selector, TargetId(target))),
             Self::Remove(arguments) => run_async(arguments.run_command(selector)),
         }
     }

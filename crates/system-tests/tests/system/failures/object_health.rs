@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use stripefs_client::*;
 use stripefs_engine::MemoryStore;
-use stripefs_layout::ServerId;
+use stripefs_layout::{ServerId, TargetId};
 use stripefs_protocol::metadata::{
-    CancelMigration, DiskHealth, ObjectReport, ReplicaRole, ServerState, SetServerState,
+    CancelMigration, DeclareTargetLost, DiskHealth, ObjectReport, ReplicaRole, ServerState, SetServerState,
 };
 use tokio::time::timeout;
 
@@ -231,4 +231,50 @@ async fn a_replaced_disk_leaves_the_status_before_the_swap_of_its_shard() {
     administration.call(CancelMigration { id }).await.unwrap();
     sleep_seconds(60).await;
     assert_eq!(read_runs(&file).await, [(1, 16 << 20)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_hangs_after_a_power_loss_blocks_reads_only_until_it_is_declared_lost() {
+    let mut cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let _file = create_file(&client, "/file", [0, 1], 10).await;
+    sleep_seconds(1).await;
+    let [disk, hung_disk] = [0, 1].map(|index| {
+        cluster.stop_server(get_address(index + 1));
+        cluster.disks[usize::from(index)].recover_from_crash(0)
+    });
+    cluster.restart_server(0, disk).await;
+    cluster
+        .restart_server_with(1, MemoryStore::new(100), |_, options| options.has_pending_targets = true)
+        .await;
+    let reader = open_reader(&cluster).await;
+    assert!(timeout(CALL_TIMEOUT, reader.read_at(0, 10)).await.is_err());
+
+    let declare_lost =
+        async |id| client.get_administration().call(DeclareTargetLost { target: TargetId(id) }).await;
+    for id in [0, 99] {
+        assert_eq!(declare_lost(id).await.unwrap_err().get_errno(), libc::EINVAL);
+    }
+    declare_lost(1).await.unwrap();
+    assert_eq!(read_range(&reader, 0, 10).await, Ok(vec![(1, 10)]));
+    open_striped(&client, 1).await.write_at(10, create_data(2, 10)).await.unwrap();
+
+    cluster.restart_server(1, hung_disk).await;
+    sleep_seconds(30).await;
+    assert_eq!(read_runs(&reader).await, [(1, 10), (2, 10)]);
+    assert_eq!(client.get_administration().get_status().await.unwrap().data.degraded_object_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_disk_is_declared_lost_only_after_its_leases() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    cluster.disks[0].set_health(DiskHealth::Failed);
+    let failure_time = tokio::time::Instant::now();
+    sleep_seconds(1).await;
+    while let Err(error) = client.get_administration().call(DeclareTargetLost { target: TargetId(0) }).await {
+        assert!(error.is_retryable() && failure_time.elapsed() < CALL_TIMEOUT, "{error}");
+    }
+    assert!(failure_time.elapsed() > stripefs_protocol::timing::READ_ONLY_LEASE);
+    assert!(client.get_administration().get_status().await.unwrap().servers[0].targets.is_empty());
 }
