@@ -33,6 +33,20 @@ pub(crate) struct WriteRequest {
     pub(crate) is_direct: bool,
 }
 
+/// If the file's end is unknown, a read across the last known byte is short, and the next one fails.
+async fn read_known_bytes(
+    file: &stripefs_client::File,
+    offset: u64,
+    length: usize,
+) -> stripefs_client::Result<ByteChain> {
+    let result = file.read_vectored_at(offset, length).await;
+    let known_length = result.as_ref().err().and_then(|_| file.get_size_lower_bound()?.checked_sub(offset));
+    match known_length.filter(|known_length| (1..length as u64).contains(known_length)) {
+        Some(known_length) => Box::pin(file.read_vectored_at(offset, known_length as usize)).await,
+        None => result,
+    }
+}
+
 impl FileSystem {
     pub(crate) async fn read(
         &self,
@@ -44,7 +58,9 @@ impl FileSystem {
         is_direct: bool,
     ) -> Result<ByteChain> {
         let open_file = self.files.get(handle)?;
-        if fills_page_cache {
+        if fills_page_cache && !open_file.has_lease {
+            return Err(Errno::EIO);
+        } else if fills_page_cache {
             return Box::pin(open_file.inode.answer_page_read(
                 caller.get_thread(),
                 &open_file,
@@ -60,7 +76,7 @@ impl FileSystem {
             .inode
             .wait_for_deferred_pages(location.offset..location.offset.saturating_add(length as u64))
             .await;
-        let data = open_file.file.read_vectored_at(location.offset, length).await.map_err(to_errno)?;
+        let data = read_known_bytes(&open_file.file, location.offset, length).await.map_err(to_errno)?;
         if !data.is_empty() {
             open_file.inode.prepare_read_reply(location.offset + data.len() as u64).await?;
             open_file.inode.fill_mapped_buffers(caller.get_thread(), transfer, &data).await?;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::fixture::CommandRunner;
 use crate::support::*;
 use crate::system_calls::*;
 use crate::threads::*;
@@ -119,4 +120,42 @@ fn seek_to_the_end_needs_no_metadata_replica() {
         replicas.iter().for_each(|node| cluster.resume_node(*node).unwrap());
         assert_eq!(seeker.join().unwrap().0, Ok(4));
     });
+}
+
+#[test]
+fn a_file_that_loses_an_object_while_it_is_open_keeps_its_intact_stripes() {
+    const UNIT: usize = 64 << 10;
+    let cluster = TestCluster::start(4, 2);
+    cluster.run_command("setstripe -c 2 -S 64K stripefs:/file");
+    let (writer, data) = (open_file(&cluster.get_path(0, "file")), generate_data(1, 2 * UNIT + 10));
+    writer.write_all_at(&data, 0).unwrap();
+    writer.sync_all().unwrap();
+    let report: serde_json::Value =
+        serde_json::from_str(&cluster.run_command("getstripe --json stripefs:/file")).unwrap();
+    let replicas = &report["components"][0]["objects"][1]["replicas"];
+    cluster
+        .run_command(&format!("server remove --force {},{}", replicas[0]["server"], replicas[1]["server"]));
+    wait_until("the loss is recorded", || {
+        let status: serde_json::Value =
+            serde_json::from_slice(&cluster.build_command("status --json").output().unwrap().stdout).unwrap();
+        status.to_string().contains("DATA_DAMAGED")
+    });
+
+    let check_reads = |mount_index| {
+        let file = std::fs::File::open(cluster.get_path(mount_index, "file")).unwrap();
+        let read_range = |offset: usize| {
+            let mut buffer = vec![0; UNIT];
+            let length = file.read_at(&mut buffer, offset as u64).map_err(|error| error.raw_os_error())?;
+            Ok(buffer[..length].to_vec())
+        };
+        assert_eq!(file.metadata().unwrap().len(), data.len() as u64);
+        assert!(read_range(0) == Ok(data[..UNIT].to_vec()));
+        assert_eq!(read_range(2 * UNIT), Ok(data[2 * UNIT..].to_vec()));
+        for offset in [UNIT, data.len()] {
+            assert_eq!(read_range(offset), Err(Some(libc::EIO)));
+        }
+    };
+    check_reads(1);
+    drop(writer);
+    check_reads(0);
 }
