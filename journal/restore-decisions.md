@@ -35,6 +35,7 @@ up to two servers or the tier. What was absent then returns for a repeated resto
 | A repeated restore kept a stripe lost that was never created. | The first one could not tell, and its label had the object as created. | The earlier branch's label decides, if no branch has activated the object. |
 | A crash during the creation of objects made their file `outdated`, without any loss. | A member that did not exist yet counted as one that had left. | That takes a commit in the member's epoch. |
 | A third restore without the tier reported the complete replicas of a rejected branch as current. | The second restore had released the file to a copy, which leaves no label. | A file in a restored branch is listed while a copy may be hidden. |
+| A missed copy still led 2 of 600 seeds back to freed objects. | The choice of a branch did not ask what was left of it. | The table judges the earlier branch first, and a damaged one is not chosen. |
 
 `--defect skip-tier-listing` and `--defect skip-index-listing` show that the checker fails.
 
@@ -43,4 +44,6 @@ up to two servers or the tier. What was absent then returns for a repeated resto
 - A release and an unlink look alike until the copy is deleted. A file whose unlink was that far returns with its copy's content, and the model accepts that.
 - A file that one restore has listed can stay `outdated` in the next ones. The model requires its exact content in the
   first repetition, unless the restored cluster has continued from an older one. Later restores of the same backup can select either history, and list the file.
+- Complete replicas that no record references look current if the tier is lost. Outside of a restored branch, that takes a release and a truncate that
+  none of their servers has heard of, a restore, and then a second one of the same backup. This comes from reading; no seed has shown it.
 - The simulator does not move the tier, corrupt manifests, or write between a restore with a loss and its repetition.

@@ -10,8 +10,9 @@ use stripefs_layout::{Generation, ObjectId};
 use stripefs_protocol::archive::CopyLabel;
 use stripefs_protocol::inventory::{FileLabel, InventoryContent};
 
+use super::assessment::Assessment;
 use super::objects::{FoundObject, find_objects};
-use super::{FileEvidence, FoundCopy, MIN_SKIPPED_ID_COUNT, RestoredDisks};
+use super::{FileEvidence, FileOutcome, FoundCopy, MIN_SKIPPED_ID_COUNT, RestoredDisks};
 use crate::record::{FileOwner, FileRecord, LayoutSummary};
 
 /// Exceeds the generations that shards and clients may have seen beyond that of the newest label.
@@ -129,11 +130,14 @@ pub(super) fn select_branch<'a>(
     // A restore that has continued this branch lacked nothing, so it has seen the other history and made its choice.
     let is_chosen = last_generation.0 % Generation::BRANCH_LENGTH >= SKIPPED_GENERATION_COUNT;
     if !is_chosen && (has_missed_copy || (is_replaced && (is_intact || is_unchanged))) {
-        return Ok(Branch {
-            evidence: Cow::Owned(earlier),
-            has_diverged: !is_unchanged,
-            new_objects: Vec::new(),
-        });
+        let evidence = Cow::Owned(earlier.clone());
+        let candidate = Branch { evidence, has_diverged: !is_unchanged, new_objects: Vec::new() };
+        // The later branch may have freed what the earlier one needs.
+        let (_, outcome) =
+            Assessment::new(original.clone(), backup, &candidate, disks).findings.decide_outcome();
+        if outcome != FileOutcome::Damaged {
+            return Ok(candidate);
+        }
     }
     let has_missed_object = earlier
         .list_object_replicas()

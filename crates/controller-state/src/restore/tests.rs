@@ -518,6 +518,23 @@ fn a_member_that_its_activation_has_not_created_yet_is_no_later_write_set() {
 }
 
 #[test]
+fn a_missed_copy_does_not_lead_back_to_objects_that_the_later_branch_has_freed() {
+    let mut summary = create_summary(2, false);
+    summary.record.archive.stored = Some(StoredCopy { copy: COPY, is_dirty: true });
+    let mut evidence = create_evidence(&summary, &[(1, 3, [1, 2])], true);
+    let mut summary = create_summary(1, false);
+    (summary.components[0].first_object, summary.record.generation) =
+        (ObjectId(9), Generation(5).get_next_branch_start());
+    for mut replica in create_evidence(&summary, &[(3, 3, [3, 4]), (4, 3, [3, 4])], false).replicas {
+        let InventoryContent::Object(inventory) = &mut replica.1.content else { unreachable!() };
+        inventory.object = ObjectId(9);
+        evidence.replicas.push(replica);
+    }
+    let (outcome, record) = restore_evidence(evidence, 0);
+    assert_eq!((outcome, record.objects[0].id), (FileOutcome::Outdated, ObjectId(9)));
+}
+
+#[test]
 fn a_copy_in_a_mirror_of_an_abandoned_tier_is_outdated() {
     for (last_hidden_copy, expected) in
         [(COPY.id.get_next(), FileOutcome::Outdated), (COPY.id, FileOutcome::Rebuilt)]
