@@ -60,6 +60,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Waits in series](lease-waits.md)
 - [The control plane at 400 servers and 3,000 clients](control-plane-scale.md)
 - [Recovering from the loss of all metadata disks](metadata-recovery.md)
+- [A restore decides on positive evidence](restore-decisions.md)
 
 ## Space and the archive
 
