@@ -9,8 +9,9 @@
 **Failed attempt.** After a blocked move, the mount looked up the old name, so that the kernel dropped its entry. The opens succeeded, but that
 [detached the mounts below the directory](blocked_move_detaches_submount.md), which is worse, so it was removed.
 
-**Test.** The expected-failure test `busy_parent_fails_moved_directory`.
-
 **Evidence from the source of Linux 7.3-rc7.** A directory has one entry. `d_splice_alias` moves it with `__d_unalias` (`fs/dcache.c`), which returns `ESTALE` if `inode_trylock_shared` fails on the old parent.
 That happens after the mount's reply, so no reply can change it. `nfs_lookup` (`fs/nfs/dir.c`) ends in the same function. A reply with a new node ID would avoid the move,
 but working directories and submounts would then stay on a second inode of the same directory.
+
+**Confirmed.** An independent reader (a model) checked in Linux 6.12 that `__d_unalias` returns `ESTALE` if `inode_trylock_shared` fails, and that `nfs_lookup` calls `d_splice_alias` too.
+No byte that was written or synced is affected, so [semantics.md](../../docs/user/semantics.md) now has this behaviour, and its expected-failure test was removed.

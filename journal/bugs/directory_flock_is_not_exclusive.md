@@ -1,4 +1,4 @@
-# `flock` on a directory is local to a mount (open)
+# `flock` on a directory is local to a mount
 
 **Found by.** An independent tester (a model).
 
@@ -11,3 +11,6 @@
 **Why no fix is possible.** A mount could hold a local lock on behalf of another one, but it learns of a lock only by polling `/proc/locks`, after the call has returned. Holding such a lock whenever another mount has the directory open would block callers although nobody has a lock. Programs must lock a regular file.
 
 **Evidence from the source of Linux 7.3-rc7.** `fuse_dir_operations` still has no `flock`, and the `flock` system call (`fs/locks.c`) then takes a local lock. `nfs_dir_operations` (`fs/nfs/dir.c`) has none either.
+
+**Confirmed.** An independent reader (a model) checked in Linux 6.12 that `nfs_dir_operations` has no `flock`, and that the system call then takes a local lock. In 7.3, `fuse_dir_operations` has none either.
+No byte that was written or synced is affected, so [semantics.md](../../docs/user/semantics.md) now has this behaviour, and its expected-failure test was removed.

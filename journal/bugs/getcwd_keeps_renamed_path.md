@@ -14,8 +14,7 @@
 
 **Fix.** The mount also records the name of each directory's entry. If the change time is new, it looks that name up, and moves the entry unless the name still leads to the directory.
 
-**What remains.** `getcwd` sends no request, so it follows only after a call that checks the renamed directory's permissions. A call in a subdirectory checks no ancestor
-(`getcwd_keeps_renamed_ancestor`).
+**What remains.** `getcwd` sends no request, so it follows only after a call that checks the renamed directory's permissions. A call in a subdirectory checks no ancestor.
 
 **Failed attempt.** Each attribute request also checked all recorded ancestors. `getcwd` was then right after a `mkdir` in the working directory, but still wrong directly after the rename.
 With leases, a `stat` at depth 12 was no slower. By the source, each ancestor without a lease adds a metadata request to every later component, so this partial fix was not kept.
@@ -29,3 +28,6 @@ A rename would thus have to wait until every mount that caches the directory has
 
 **Evidence from the source of Linux 7.3-rc7.** The `getcwd` system call (`fs/d_path.c`) runs wholly under `rcu_read_lock`, and only follows the cached `d_parent` and `d_name`. No file system can
 be asked there, so NFS returns the old path too. The 0 in an entry's timeout has no effect, because the call revalidates nothing.
+
+**Confirmed.** An independent reader (a model) checked in Linux 6.12 that `getcwd` calls only `d_unlinked` and `prepend_path`, under `rcu_read_lock`.
+No byte that was written or synced is affected, so [semantics.md](../../docs/user/semantics.md) now has this behaviour, and its expected-failure test was removed.

@@ -10,9 +10,12 @@
 
 **What remains.** The move itself keeps its timeout of 1 s, because its caller can hold a lock that it needs. Each uncached component of the new path takes round trips within that time.
 
-**Test.** The expected-failure test `slow_link_keeps_old_parent`, with a deeper path. The partial fix has none.
+**Test.** The partial fix has none.
 
 **Cost.** That search waits in a metadata outage, like the request for the attributes that precedes it.
 
 **Evidence from the source of Linux 7.3-rc7.** `follow_dotdot` (`fs/namei.c`) takes `..` from the cached entry, for every file system. The mount can only delay the permission check before it.
 That check may run under a directory's lock that the move needs, and the request does not say so. A wait without a limit would thus be a deadlock. NFS does not move the entry at all until a program resolves the new name.
+
+**Confirmed.** An independent reader (a model) checked in Linux 6.12 that `follow_dotdot` returns `dget_parent`, and calls no file system.
+No byte that was written or synced is affected, so [semantics.md](../../docs/user/semantics.md) now has this behaviour, and its expected-failure test was removed.

@@ -1,4 +1,4 @@
-# A `stat` beside a rename on the same mount makes `getcwd` fail (open)
+# A `stat` beside a rename on the same mount makes `getcwd` fail
 
 **Found by.** An independent tester (a model).
 
@@ -9,8 +9,9 @@
 **Fix.** None was built. The mount cannot order the two threads once they have their replies. Answering with the old entry would show a name that other mounts already find removed,
 and would miss a lookup that the mount reads after the rename's reply.
 
-**Test.** The expected-failure test `stat_beside_rename_breaks_getcwd`.
-
 **Evidence from the source of Linux 7.3-rc7.** `lookup_fast` (`fs/namei.c`) calls `d_revalidate` without the parent's lock, and then `d_invalidate` on the same entry if the result is 0. It does not check
 whether a rename has moved the entry between the two. `getcwd` gives `ENOENT` for an unhashed entry (`d_unlinked` in `fs/d_path.c`). Every file system that revalidates a name at its server has that race.
 An error other than `ENOENT` would keep the entry, but would be a wrong answer to the `stat`.
+
+**Confirmed.** An independent reader (a model) checked in Linux 6.12 that `lookup_fast` calls `d_invalidate` after a failed `d_revalidate` without a lock or a second look at the name, and that `getcwd` then gives `ENOENT`.
+No byte that was written or synced is affected, so [semantics.md](../../docs/user/semantics.md) now has this behaviour, and its expected-failure test was removed.

@@ -37,3 +37,6 @@ guarantees promise nothing for `munmap`, so coherence has priority.
 
 **Cost.** Setting the time of a mapped file takes as long as an `msync`. In an outage, the processes of a hard mount with deferred pages end only when it is
 over, or by SIGKILL.
+
+**Confirmed.** An independent reader (a model) checked in Linux 6.12 that `nfs_file_vm_ops` and `ext4_file_vm_ops` have no `close`, so `munmap` stores nothing there. `msync(2)` promises no write-back without that call.
+No byte that was written or synced is affected, so [semantics.md](../../docs/user/semantics.md) now has this behaviour, and its expected-failure test was removed.
