@@ -95,5 +95,6 @@ Each file records one design decision: the problem, the options with their numbe
 - [Testing upgrades, and shortening CI](upgrade-tests.md)
 - [The fault audit](fault-audit.md)
 - [Real applications, the kernel's cache, and fuzzing](applications.md)
+- [Testing on Debian's kernels](stock-kernels.md)
 - [Assumptions about libraries and the kernel](assumptions.md)
 - [Runs on 400 storage machines](full-size.md)

@@ -20,6 +20,7 @@ The supervisor records the connection's number with its inode number in `fusectl
 
 **What remains.** Nothing runs that command for a mount from fstab or from a shell. There `umount -f` ends the wait (`killed_cleaner_leaves_calls_waiting`).
 
-**Test.** `aborted_calls::killed_cleaner_is_replaced`, `helpers::stop_command_fails_a_read_that_waits_for_a_killed_cleaner`. The locked buffers have no test, because that needs swap.
+**Test.** `aborted_calls::killed_cleaner_is_replaced`, `helpers::stop_command_fails_a_call_that_waits_for_a_killed_cleaner`. That test holds a copy of the device itself. Its first version
+killed a cleaner during a page read, and passed without the abort, because the connection had ended anyway. The locked buffers have no test, because that needs swap.
 
 **Cost.** Up to 32 MiB of locked memory, which was resident already.

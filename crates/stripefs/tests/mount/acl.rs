@@ -144,26 +144,24 @@ fn permission_check_uses_the_new_mode_on_the_mount_of_an_ordinary_user() {
     let mount = ExtraMount::start_as_user(&cluster, USER);
     fs::set_permissions(cluster.get_directory(), Permissions::from_mode(0o755)).unwrap();
     fs::create_dir_all(cluster.get_path(0, "parent/directory")).unwrap();
-    fs::write(cluster.get_path(0, "parent/file"), "").unwrap();
-    for name in ["parent/directory", "parent/file"] {
-        let path = mount.get_path().join(name);
-        let run_on_mount = |call: &(dyn Fn() -> bool + Sync)| run_as_user(USER, &[], Path::new("/"), call);
+    rustix::fs::mknodat(CWD, cluster.get_path(0, "parent/fifo"), FileType::Fifo, 0o755.into(), 0).unwrap();
+    for name in ["parent/directory", "parent/fifo"] {
+        let (path, root) = (mount.get_path().join(name), Path::new("/"));
+        let file = run_as_user(USER, &[], root, || open_with_flags(&path, libc::O_RDONLY | libc::O_NONBLOCK));
         std::thread::scope(|scope| {
             let checker = scope.spawn(|| {
-                // Only an open that succeeds invalidates the inode.
-                for mode in [[0o757, 0o755]; 500].concat().into_iter().chain([0o757, 0o700]) {
+                for mode in [0o700, 0o755].repeat(50) {
                     fs::set_permissions(cluster.get_path(0, name), Permissions::from_mode(mode)).unwrap();
-                    let is_writable =
-                        run_on_mount(&|| rustix::fs::access(&path, rustix::fs::Access::WRITE_OK).is_ok());
-                    assert_eq!(is_writable, mode == 0o757, "{name}");
+                    let is_readable = || rustix::fs::access(&path, rustix::fs::Access::READ_OK).is_ok();
+                    assert_eq!(run_as_user(USER, &[], root, is_readable), mode == 0o755, "{name}");
                 }
             });
+            // Each request for the ACL invalidates the inode.
             run_in_parallel(2, |_| {
-                run_on_mount(&|| {
+                run_as_user(USER, &[], root, || {
                     while !checker.is_finished() {
-                        drop(File::open(&path));
+                        _ = rustix::fs::fgetxattr(&file, ACCESS_ACL_ATTRIBUTE, &mut [0; 64]);
                     }
-                    true
                 });
             });
         });

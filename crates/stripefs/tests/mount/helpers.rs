@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
 use std::process::Command;
 use std::thread;
 
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+
 use crate::fixture::{EXECUTABLE, expect_success, isolate_descriptors};
-use crate::mappings::{PAGE_SIZE, assert_each_page_has, store_to_each_page};
+use crate::mappings::{assert_each_page_has, store_to_each_page};
 use crate::support::*;
 use crate::system_calls::*;
 use crate::threads::{get_wait_reason, spawn_blocked_thread};
@@ -97,51 +98,37 @@ fn mount_connections_directory() {
 }
 
 #[test]
-fn stop_command_fails_a_read_that_waits_for_a_killed_cleaner() {
+fn stop_command_fails_a_call_that_waits_for_a_killed_cleaner() {
     let cluster = start_cluster(1);
     let runtime_directory = cluster.get_directory().to_str().unwrap();
     run_with_own_descriptors(|| {
         mount_connections_directory();
         let variable = format!("RUNTIME_DIRECTORY={runtime_directory}");
         let mount = ExtraMount::start_with_wrapper(&cluster, "rw", &["env", &variable]);
-        fs::write(mount.get_path().join("file"), vec![1; MIB]).unwrap();
-        let mapping = Mapping::new(&open_file(&mount.get_path().join("file")), MIB);
-        mapping.disable_read_ahead();
-        assert_eq!(mapping.load_byte(0), 1);
-        let [worker_id, cleaner_id] =
-            ["stripefs-worker", "stripefs-clean"].map(|name| mount.find_child_id(name));
-        for id in [cleaner_id, mount.get_process_id(), worker_id] {
-            send_signal(id, libc::SIGSTOP);
-            wait_until("the process is stopped", || list_thread_states(id).iter().all(|state| *state == 'T'));
+        let ids = [
+            mount.find_child_id("stripefs-clean"),
+            mount.get_process_id(),
+            mount.find_child_id("stripefs-worker"),
+        ];
+        let [cleaner, supervisor, worker] =
+            ids.map(|id| pidfd_open(Pid::from_raw(id as i32).unwrap(), PidfdFlags::empty()).unwrap());
+        // Whether a blocked invalidation keeps the killed cleaner's device open is a race. This copy always does.
+        let _device = pidfd_getfd(&cleaner, libc::STDOUT_FILENO, PidfdGetfdFlags::empty()).unwrap();
+        for process in [cleaner, supervisor, worker] {
+            // The worker can exit with its supervisor.
+            _ = rustix::process::pidfd_send_signal(&process, rustix::process::Signal::KILL);
+            rustix::event::poll(
+                &mut [rustix::event::PollFd::new(&process, rustix::event::PollFlags::IN)],
+                None,
+            )
+            .unwrap();
         }
-        let reader = spawn_blocked_thread(libc::SYS_write, move || mapping.try_read(MIB - PAGE_SIZE..MIB));
-        send_signal(cleaner_id, libc::SIGCONT);
-        wait_until("the cleaner waits for the page", || list_thread_states(cleaner_id).contains(&'D'));
-        for id in [cleaner_id, worker_id, mount.get_process_id()] {
-            send_signal(id, libc::SIGKILL);
-        }
+        let path = mount.get_path().to_owned();
+        let caller = spawn_blocked_thread(libc::SYS_statfs, move || rustix::fs::statfs(path).is_err());
         let mut command = Command::new(EXECUTABLE);
         command.args(["mount", "--abort-connections"]).env("RUNTIME_DIRECTORY", runtime_directory);
-        let output = command.output().unwrap();
-        let has_failed = has_finished_soon(&reader.handle);
-        // Otherwise a failure would leave processes that nothing can kill.
-        _ = rustix::mount::unmount(mount.get_path(), rustix::mount::UnmountFlags::FORCE);
-        expect_success(output);
-        assert!(has_failed && reader.handle.join().unwrap().is_err());
+        expect_success(command.output().unwrap());
+        wait_until("the call ends", || caller.handle.is_finished());
+        assert!(caller.handle.join().unwrap());
     });
-}
-
-fn has_finished_soon<T>(thread: &thread::JoinHandle<T>) -> bool {
-    let deadline = std::time::Instant::now() + crate::fixture::CONDITION_TIMEOUT;
-    while !thread.is_finished() && std::time::Instant::now() < deadline {
-        thread::sleep(std::time::Duration::from_millis(10));
-    }
-    thread.is_finished()
-}
-
-fn list_thread_states(process_id: u32) -> Vec<char> {
-    let read_state =
-        |thread: &Path| fs::read_to_string(thread.join("stat")).ok()?.rsplit_once(") ")?.1.chars().next();
-    let threads = fs::read_dir(format!("/proc/{process_id}/task")).unwrap();
-    threads.filter_map(|thread| read_state(&thread.ok()?.path())).collect()
 }

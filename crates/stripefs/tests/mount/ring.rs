@@ -83,12 +83,20 @@ fn reads_at_the_position_follow_each_other() {
 }
 
 #[test]
-fn write_at_the_position_that_the_kernel_splits_is_refused() {
+fn write_at_the_position_that_the_kernel_splits_is_whole_or_refused() {
     let directory = SharedDirectory::create();
     let mut file = open_file(&directory.get_path(0, "file"));
-    let result = write_with_ring(&file, POSITION, &generate_data(0, 9 * MIB), 0);
-    assert_eq!(get_errno(result), libc::EOPNOTSUPP);
-    assert_eq!((file.stream_position().unwrap(), read_content(&file)), (0, Vec::new()));
+    let data = generate_data(0, 9 * MIB);
+    let expected = match write_with_ring(&file, POSITION, &data, 0) {
+        // Linux 6.1 and 6.12 advance the position themselves.
+        Ok(length) if length == data.len() => data,
+        result => {
+            assert_eq!(get_errno(result), libc::EOPNOTSUPP);
+            Vec::new()
+        }
+    };
+    assert_eq!(file.stream_position().unwrap(), expected.len() as u64);
+    assert!(read_content(&file) == expected);
 }
 
 fn build_write(file: &File, offset: u64, data: &'static [u8]) -> opcode::Write {
