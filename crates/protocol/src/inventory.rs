@@ -7,7 +7,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{
-    Epoch, FileId, Generation, ObjectId, ReplicaId, Sequence, ServerId, ShardId, TargetId, Timestamp,
+    ClusterVersion, Epoch, FileId, Generation, ObjectId, ReplicaId, Sequence, ServerId, ShardId, TargetId,
+    Timestamp,
 };
 
 use crate::archive::TierIdentity;
@@ -141,13 +142,24 @@ pub struct ReportInventory {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum InventoryPart {
     /// `entries` is an encoded list of [`InventoryEntry`].
-    Replicas { disk: u128, entries: Bytes },
+    Replicas {
+        disk: u128,
+        entries: Bytes,
+    },
     /// The rest of the disk cannot be listed.
-    Failure { disk: u128, error: String },
+    Failure {
+        disk: u128,
+        error: String,
+    },
     /// Follows the last disk. `hints` are in the order of the disks in `JoinCluster`.
-    End { hints: Vec<RestoreHints>, settings: LearnedSettings },
-    /// An inventory starts with an empty one, so that a server and a restore notice if the other has an earlier release.
+    End {
+        hints: Vec<RestoreHints>,
+        settings: LearnedSettings,
+    },
     Indexes(Vec<IndexPage>),
+    /// The highest format version of the server's disks. It is the first part, so that a server and a restore notice if
+    /// the other has an earlier release.
+    Start(ClusterVersion),
 }
 
 /// What a server has recorded beside its configuration.

@@ -152,7 +152,8 @@ pub(crate) async fn send_inventory(
 ) -> Result<(), CallError<MetadataError>> {
     tracing::info!("the metadata is being restored; listing all replicas");
     let send_part = |part| metadata.call(ReportInventory { incarnation, part }, None);
-    send_part(InventoryPart::Indexes(Vec::new())).await.inspect_err(|error| {
+    let version = stores.iter().map(|store| store.get_format_version()).max().unwrap_or_default();
+    send_part(InventoryPart::Start(version)).await.inspect_err(|error| {
         if matches!(error, CallError::Service(MetadataError::InvalidRequest(_))) {
             tracing::error!(
                 "`metadata restore` has an earlier release than this server; run it with this release"

@@ -10,7 +10,7 @@ use stripefs_controller_state::list_revoked_names;
 use stripefs_controller_state::record::ServerRecord;
 use stripefs_controller_state::record::tables::{Counters, RESTORED_BACKUPS, SERVERS, TARGETS};
 use stripefs_controller_state::restore::{ServerReport, find_newest_membership};
-use stripefs_layout::{BootTime, Epoch, TargetId};
+use stripefs_layout::{BootTime, ClusterVersion, Epoch, TargetId};
 use stripefs_protocol::Frame;
 use stripefs_protocol::backup::BackupId;
 use stripefs_protocol::inventory::{InventoryEntry, InventoryPart, LearnedSettings, ReportInventory};
@@ -125,7 +125,9 @@ impl<S: StagedState> Collection<S> {
             (report.progress_time, report.part_counts.1) = (now, report.part_counts.0);
         }
         let (disk, entries) = match part {
-            InventoryPart::Indexes(pages) if pages.is_empty() => {
+            InventoryPart::Start(version) => {
+                self.restore.disk_version =
+                    self.restore.disk_version.max(version.min(ClusterVersion::CURRENT));
                 report.lists_indexes = true;
                 return Ok(());
             }

@@ -31,6 +31,8 @@ pub use stripefs_controller_state::restore::{AbsentServers, FileOutcome};
 use stripefs_controller_state::restore::{
     HighestIds, MIN_SKIPPED_ID_COUNT, ServerReport, TierLoss, restore_membership,
 };
+use stripefs_controller_state::version::raise_cluster_version;
+use stripefs_layout::ClusterVersion;
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::archive::{TierConfiguration, TierIdentity};
 use stripefs_protocol::backup::BackupId;
@@ -76,6 +78,8 @@ pub struct Restore<S = StateBuilder> {
     last_key: Bytes,
     highest_ids: Mutex<HighestIds>,
     tier_loss: TierLoss,
+    /// The highest of the disks that have reported. They raise it only after the finalization.
+    disk_version: ClusterVersion,
     has_unread_copies: bool,
 }
 
@@ -165,8 +169,8 @@ impl Restore {
 impl<S: StagedState> Restore<S> {
     /// `state` is empty, or has the rows of a backup.
     pub fn new(state: S) -> Self {
-        let (last_key, highest_ids, tier_loss) = Default::default();
-        Self { state, last_key, highest_ids, tier_loss, has_unread_copies: false }
+        let (last_key, highest_ids, tier_loss, disk_version) = Default::default();
+        Self { state, last_key, highest_ids, tier_loss, disk_version, has_unread_copies: false }
     }
 
     /// The parts must be imported in order.
@@ -216,7 +220,8 @@ impl<S: StagedState> Restore<S> {
         })
     }
 
-    /// Rebuilds every file and passes it to `report_file`. The state keeps the cluster version of the backup.
+    /// Rebuilds every file and passes it to `report_file`. The cluster version is that of the backup or of the
+    /// disks, whichever is higher, because a finalization cannot be undone.
     pub fn finish_restore(
         self,
         runtime: &Runtime,
@@ -229,6 +234,7 @@ impl<S: StagedState> Restore<S> {
         highest_ids.epoch = labels.map(|label| label.metadata.last_epoch).fold(highest_ids.epoch, Ord::max);
         let skipped_count = MIN_SKIPPED_ID_COUNT + runtime.get_random() % MIN_SKIPPED_ID_COUNT;
         let (mut restorer, term) = state.update_rows(|transaction| -> Result<_> {
+            raise_cluster_version(transaction, self.disk_version)?;
             let mut disks = restore_membership(transaction, &reports, &absent)?;
             disks.tier_loss = self.tier_loss;
             if self.tier_loss.last_hidden_copy != Default::default() {

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use stripefs_archive::Archive;
 use stripefs_consensus::{LeaderChange, MemoryView, StoreError, Transaction, View};
 use stripefs_controller_state::get_cluster_version;
-use stripefs_layout::FileId;
+use stripefs_layout::{ClusterVersion, FileId};
 use stripefs_metadata::restore::{
     AbsentServers, InventoryService, Obstacle, Restore, RestoredFile, StagedState,
 };
@@ -45,21 +45,27 @@ impl StagedState for MemoryState {
     }
 }
 
-/// Injects [`Defect::SkipIndexListing`].
-struct IndexFilter(Arc<dyn Service>);
+struct InventoryFilter {
+    service: Arc<dyn Service>,
+    /// Replaces that of the disks, because a disk in memory always has the current format.
+    disk_version: ClusterVersion,
+    skips_indexes: bool,
+}
 
-impl Service for IndexFilter {
+impl Service for InventoryFilter {
     fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
         let mut request: MetadataRequest =
             request.decode().expect("only metadata requests reach this address");
-        if let MetadataRequest::Server(ServerRequest::ReportInventory(ReportInventory {
-            part: InventoryPart::Indexes(pages),
-            ..
-        })) = &mut request
+        if let MetadataRequest::Server(ServerRequest::ReportInventory(ReportInventory { part, .. })) =
+            &mut request
         {
-            pages.clear();
+            match part {
+                InventoryPart::Start(version) => *version = self.disk_version,
+                InventoryPart::Indexes(pages) if self.skips_indexes => pages.clear(),
+                _ => {}
+            }
         }
-        self.0.clone().handle_call(peer, Frame::encode(&request), responder);
+        self.service.clone().handle_call(peer, Frame::encode(&request), responder);
     }
 
     fn handle_message(self: Arc<Self>, _: &Peer, _: Frame) {}
@@ -85,14 +91,13 @@ impl Cluster {
         let is_present = |index: &usize| !absent.lost.contains(&self.machines.lock()[*index].name);
         (0..self.storage_count).filter(is_present).for_each(|index| self.start_storage(index));
         let backup_version = get_cluster_version(&backup.state).map_err(convert_error)?;
+        let disk_version = get_cluster_version(&*self.consensus.get_view()).map_err(convert_error)?;
         let process = self.executor.start_process("restore");
         let (runtime, restore) = (process.get_runtime(), Restore::new(MemoryState(Mutex::new(backup.state))));
         restore.pin_backup(backup.id).map_err(convert_error)?;
         let service = InventoryService::new(runtime.clone(), restore, absent).map_err(convert_error)?;
-        let listener: Arc<dyn Service> = match self.defect {
-            Some(Defect::SkipIndexListing) => Arc::new(IndexFilter(service.clone())),
-            _ => service.clone(),
-        };
+        let skips_indexes = self.defect == Some(Defect::SkipIndexListing);
+        let listener = Arc::new(InventoryFilter { service: service.clone(), disk_version, skips_indexes });
         self.network.start_listener(Host::Metadata(0), &process, listener);
         let deadline = self.executor.get_time() + PROGRESS_TIMEOUT;
         let (mut restore, reports) = loop {
@@ -122,14 +127,14 @@ impl Cluster {
         let mut files = BTreeMap::new();
         let restored = restore.finish_restore(&runtime, reports, |file| _ = files.insert(file.file, file));
         self.consensus.replace_state(restored.map_err(convert_error)?.state.0.into_inner());
-        if self.is_finalized() != backup_version.is_current() {
+        if self.is_finalized() != backup_version.max(disk_version).is_current() {
             return Err(Violation::WrongRestore(format!(
                 "the backup had the cluster version {backup_version}"
             )));
         } else if !self.is_finalized() {
             check_tables(&*self.consensus.get_view())?;
         }
-        self.recorder.count_event("restored version", backup_version.0);
+        self.recorder.count_event("restored version", format_args!("{backup_version}, {disk_version}"));
         process.crash();
         (0..self.metadata_count).for_each(|index| self.start_metadata(index));
         Ok(files)

@@ -46,7 +46,7 @@ async fn a_restore_asks_for_the_upgrade_of_a_server_that_lists_no_indexes() {
         fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
             match request.clone().decode() {
                 Ok(MetadataRequest::Server(ServerRequest::ReportInventory(ReportInventory {
-                    part: InventoryPart::Indexes(_),
+                    part: InventoryPart::Start(_) | InventoryPart::Indexes(_),
                     ..
                 }))) => responder.respond::<ReportInventory>(Ok(())),
                 _ => self.0.clone().handle_call(peer, request, responder),
