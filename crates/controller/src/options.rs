@@ -68,6 +68,12 @@ pub struct ControllerOptions {
     /// Reports a server as up before this leader has heard from it.
     #[cfg(feature = "fault-injection")]
     pub skips_server_discovery: bool,
+    /// Panics if a file has work, but no call, timer or reason to wait.
+    #[cfg(feature = "fault-injection")]
+    pub checks_liveness: bool,
+    /// Sets no timer for the seal of a file, which that check must notice.
+    #[cfg(feature = "fault-injection")]
+    pub skips_seal_timer: bool,
     /// Backs off without cause, about once in this many steps of a mirroring migration.
     #[cfg(feature = "fault-injection")]
     pub random_back_off_interval: Option<u64>,
@@ -105,6 +111,10 @@ impl Default for ControllerOptions {
             skips_outage_survey: false,
             #[cfg(feature = "fault-injection")]
             skips_server_discovery: false,
+            #[cfg(feature = "fault-injection")]
+            checks_liveness: false,
+            #[cfg(feature = "fault-injection")]
+            skips_seal_timer: false,
             #[cfg(feature = "fault-injection")]
             random_back_off_interval: None,
             space_defect: None,

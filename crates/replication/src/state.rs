@@ -128,6 +128,7 @@ impl<D: Data + Clone> ReplicaState<D> {
     /// Applies `record`, and passes each extent that it commits or imports to `store_extent`, which must
     /// keep, for each byte, the last extent with the highest precedence; see [`Extent`].
     pub fn apply_record(&mut self, record: Record<D>, mut store_extent: impl FnMut(Extent<D>)) {
+        let committed = self.committed.sequence;
         match record {
             Record::Fence(epoch) => self.fenced_epoch = self.fenced_epoch.max(epoch),
             Record::Activate(activation) => self.activate_epoch(*activation, &mut store_extent),
@@ -139,6 +140,21 @@ impl<D: Data + Clone> ReplicaState<D> {
                 self.covered.insert_set(&versions);
             }
         }
+        // Records come from peers and disks, so only tests and the simulator panic.
+        if cfg!(any(debug_assertions, feature = "fault-injection")) {
+            self.check_invariants(committed);
+        }
+    }
+
+    fn check_invariants(&self, previous_commit: Sequence) {
+        let (committed, tail) = (self.committed.sequence, &self.tail);
+        assert!(committed >= previous_commit, "the commit {previous_commit:?} was undone");
+        assert!(self.activated_epoch <= self.fenced_epoch, "activated_epoch exceeds fenced_epoch");
+        assert!(
+            tail.front().is_none_or(|entry| entry.version.sequence == committed.get_next()),
+            "the tail does not follow the commit {committed:?}"
+        );
+        assert_eq!(self.get_last_sequence().0 - committed.0, tail.len() as u64, "the tail has a gap");
     }
 
     fn append_entry(&mut self, entry: Entry<D>) {

@@ -35,6 +35,8 @@ pub enum Defect {
     SkipTierListing,
     /// A restore of the metadata gets no references and no fragments.
     SkipIndexListing,
+    /// A reconciler sets no timer for the seal of its file.
+    SkipSealTimer,
     #[value(skip)]
     Coding(CodingDefect),
 }

@@ -9,7 +9,7 @@
 //! | `platform` | The executor, the network and the disks |
 //! | `cluster`, `election` | The servers, and a model of Raft's elections |
 //! | `workload`, `administration`, `coding` | What clients and administrators do |
-//! | `faults`, `old_state` | What goes wrong |
+//! | `faults`, `object_loss`, `old_state` | What goes wrong |
 //! | `space` | Disks that fill up |
 //! | `upgrade` | The finalization of an upgrade |
 //! | `scenario` | The phases of a run |
@@ -25,6 +25,7 @@ mod election;
 mod faults;
 mod hidden_disks;
 mod history;
+mod object_loss;
 mod old_state;
 mod overload;
 mod platform;

@@ -18,6 +18,7 @@ use crate::checks::{
 };
 use crate::cluster::Cluster;
 use crate::faults::{Fault, FaultInjector};
+use crate::object_loss::LossRound;
 use crate::overload::{LINK_RATE, saturate_links};
 use crate::platform::{Executor, Host};
 use crate::report::Recorder;
@@ -137,7 +138,12 @@ impl Scenario {
             )
             .await?;
         }
-        self.wait_for_convergence().await
+        self.wait_for_convergence().await?;
+        if random.draw_bool(0.4) && self.cluster.is_finalized() {
+            LossRound { cluster: &self.cluster, client: &self.client }.run_round().await?;
+            self.wait_for_convergence().await?;
+        }
+        Ok(())
     }
 
     async fn run_faults(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {

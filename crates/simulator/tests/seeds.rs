@@ -30,6 +30,7 @@ fn the_fixed_seeds_keep_every_guarantee() {
         "fault ClockStep",
         "time Advanced",
         "time Changed",
+        "object loss Recovery",
         "upgrade Blocked",
         "upgrade Finalized",
         "expected error in Write",
@@ -116,6 +117,15 @@ fn a_missing_flush_is_found_when_the_write_returns() {
 #[test]
 fn a_swap_without_the_epoch_check_gives_a_wrong_answer() {
     assert_defect_is_found(Defect::SkipSwapEpochCheck, None, is_wrong_answer);
+}
+
+#[test]
+fn a_file_with_work_and_without_a_timer_is_found() {
+    assert_defect_is_found(
+        Defect::SkipSealTimer,
+        None,
+        |violation| matches!(violation, Violation::Panic(message) if message.contains("no call, timer or reason")),
+    );
 }
 
 fn is_stale_metadata(violation: &Violation) -> bool {

@@ -244,6 +244,10 @@ impl Reconciler {
         // With writers, this polls in case a notification is lost.
         let delay = step.controller.options.seal_delay.max(TICK_INTERVAL);
         let is_demanded = step.now < state.seal_demand_end && !step.has_writers && !state.has_write_demands();
+        #[cfg(feature = "fault-injection")]
+        if step.controller.options.skips_seal_timer {
+            return;
+        }
         if !can_seal {
             step.is_due(step.now + delay);
         } else if is_demanded || step.is_due(align_to_batch(idle_since + delay)) {

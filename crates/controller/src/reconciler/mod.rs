@@ -18,6 +18,8 @@ mod generation;
 mod health;
 mod hot_file;
 mod hot_shards;
+#[cfg(feature = "fault-injection")]
+mod liveness;
 mod mailbox;
 mod migration;
 mod repack;
@@ -323,6 +325,10 @@ impl Reconciler {
         self.start_damage_probes(&mut step);
         self.start_archive_job(&mut step);
         step.guard_drained_targets();
+        #[cfg(feature = "fault-injection")]
+        if controller.options.checks_liveness {
+            self.check_liveness(&step);
+        }
         let Step { mut changes, calls, wake_time, is_unsettled, .. } = step;
         let busy_revision = cluster.busy_targets.revision;
         drop(cluster);
