@@ -27,7 +27,7 @@ pub(super) fn queue_return(update: &mut FileUpdate, aborted: &MigrationIntent) -
             server.is_within(target.server, requested) && !server.is_within(target.server, &own);
     }
     if has_misplaced_copy {
-        enqueue_migration(update, MigrationIntent::new(MigrationKind::Return(own), aborted.bandwidth_limit));
+        enqueue_migration(update, MigrationIntent::new(MigrationKind::Return(own), None));
     }
     Ok(())
 }
