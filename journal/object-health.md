@@ -52,3 +52,11 @@ Writing the table out showed that a recovery was noticed only at the head of the
 
 Treating every replica outside its file's placement as pending work was rejected: a full pool and a drain put replicas there on purpose. An abort
 queues a migration for exactly the replicas that it could not discard.
+
+## What ran
+
+The reproducers of the two issues about a failed disk and a cancellation first still failed on real processes. The former shared `/dev/shm` with servers in other
+mount namespaces, which delete a counter record whose directory they cannot see. The returned copy was then unproven, and rightly waited. With a
+private `/dev/shm` it passed 4 of 4 runs. In the latter, the return inherited the cancelled migration's limit of 1 MiB/s, so it now has none.
+
+The simulator passed 600 seeds, of which about 40% lose an object. Without the seal's timer, 5 of 6 seeds failed the check for a reason to wait.
