@@ -8,6 +8,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Replication and reconfiguration](replication-protocol.md)
 - [The controller](controller.md)
 - [Reads without a spare failure domain](no-spare-domain.md)
+- [The health of objects, and the choice between operations](object-health.md)
 - [A damaged tail entry on a new member](damaged-tail.md)
 - [State that went back in time, or exists twice](old-state.md)
 - [Changes that outlive their caller](late-writes.md)

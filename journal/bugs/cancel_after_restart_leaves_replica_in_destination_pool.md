@@ -1,4 +1,4 @@
-# `cancel_after_restart_leaves_replica_in_destination_pool` (open)
+# `cancel_after_restart_leaves_replica_in_destination_pool`
 
 **Found by.** An independent tester (a model).
 
@@ -15,12 +15,11 @@ documented rolling restart. 15 s after "aborted migration 1", the file says `poo
 
 **Elsewhere** (from the source). The same after any other abort, and with `-o`. The promoted replica is copied as a repair, without `-W`: 30 MiB took 1.6 s at `-W 1`.
 
-**Fix.** Not fixed. These options were worked out against the source, and none was built:
+**Fix.** The abort queues a migration that returns those replicas. It waits for a source that is down until its rebuild would start. Two other options were not built:
 
 | Option | Why it was not chosen |
 |---|---|
 | Replace the source in the file's own pool, instead of promoting its destination | It discards the copied data while a copy is missing, and copies the object twice. A pool without a spare domain still uses the destination's. |
 | Keep the source as a standby | The migration can swap before it returns, and it would then return to the pool that the file has left. |
-| Move the replica back after the abort | That needs a new kind of migration and new commands. It also fails while the source is down and its pool has no spare domain. |
 
-**Test.** The expected-failure test `cancel_after_restart_leaves_replica_in_destination_pool`.
+**Test.** `a_cancelled_migration_returns_the_destination_that_took_over_from_a_restarted_source`.

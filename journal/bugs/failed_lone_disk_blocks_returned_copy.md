@@ -1,4 +1,4 @@
-# A failed disk that served the only copy blocks the returned copy (open)
+# A failed disk that served the only copy blocks the returned copy
 
 **Found by.** An independent tester (a model).
 
@@ -8,12 +8,6 @@ every acknowledged write, reads still waited, and nothing was rebuilt. Version 0
 **Cause.** The objects have a read-only write set with only that disk, which the next epoch must fence. `WriteSet::needs_fence` waives that
 only after a registration, a removal or a loss, and a failed disk answers no fence.
 
-**Fix.** Not fixed. In one attempt, the leader waived the fence of a read-only write set once all of its disks had been failed for longer
-than a page lease, and told the next primary so in the configuration. The saved history supplied the tail that reads had seen, and a
-standby could form the next read-only write set. That passed an in-memory test for an open and a sealed file, which failed without it. It was
-left out because it changes a safety rule. A later reading of the source found two gaps. The wait does not cover the fence against late
-write-backs, which outlasts a page lease. And an open file's restarted copy is unproven, so its activation would still await the failed disk.
-The wait ends once the server starts with an empty disk, as `TARGET_FAILED` advises.
+**Fix.** The fence is waived 12 s after the failure, which outlasts the fence against late write-backs. An unproven copy still awaits the failed disk, until `server declare-lost`. An earlier attempt that waited only for a page lease was left out for those two gaps. See [the health of objects](../object-health.md).
 
-**Test.** The expected-failure test `failed_lone_disk_blocks_returned_copy`. It fails the target with a file size limit; the tester shut
-down its file system.
+**Test.** `a_returned_copy_serves_reads_after_the_disk_of_the_lone_copy_has_failed`.

@@ -9,7 +9,7 @@ If the disks return, the failed `touch` or truncate takes effect.
 
 **Fix.** The leader starts no barrier for a write, truncate or time change of a sealed file while an object is lost (`EIO`) or has no
 reachable copy (the call waits). A time change of a file with a clean archive copy still succeeds, and so does a truncate to 0 that ends a
-fill with a lost source. A file that is already unsealed at the loss is [still affected](open_file_loses_intact_stripes.md).
+fill with a lost source. A file that is already unsealed at the loss has [its own fix](open_file_loses_intact_stripes.md).
 
 **Test.** Seen failing without the fix: the system tests in `archive/lost_objects.rs`.
 

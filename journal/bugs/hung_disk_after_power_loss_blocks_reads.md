@@ -1,4 +1,4 @@
-# One hung disk after a reboot of the cluster blocks reads (open)
+# One hung disk after a reboot of the cluster blocks reads
 
 **Found by.** An independent tester (a model).
 
@@ -8,7 +8,6 @@ closed 1 s earlier were still unreadable after 325 s, although each object had a
 **Cause.** `crates/planning/src/trust.rs` awaits a pending disk without a timeout. That is the cost of 79959e35: continuing without the disk
 [lost synced writes](late_disk_loses_synced_write.md).
 
-**Fix.** Not fixed. The server can be restarted without that target, which needs a reboot while a thread waits for the disk.
+**Fix.** `server declare-lost` ends the wait without a restart. No timeout can: nothing distinguishes this disk from a late one that has the only copy of a synced write. See [the health of objects](../object-health.md).
 
-**Test.** The expected-failure test `hung_disk_after_power_loss_blocks_reads`. It blocks the target's `open` with a file lease; the tester
-used a hung loop device.
+**Test.** `a_disk_that_hangs_after_a_power_loss_blocks_reads_only_until_it_is_declared_lost`.

@@ -1,4 +1,4 @@
-# An unsealed file with a lost object loses its intact stripes (open)
+# An unsealed file with a lost object loses its intact stripes
 
 **Found by.** A model, in the source.
 
@@ -7,7 +7,6 @@
 **Cause.** A seal needs the size and time of every object, and no client gets the layout before its end. A change that begins before the leader
 detects the failure has the same effect.
 
-**Fix.** None was built. Only the lost object knows whether it has extended the file, so a seal without it would record a guessed size.
-Postponing the seal would not help: while the writer kept the file open, `stat` and `open` on another mount got `EIO` too.
+**Fix.** Barriers omit lost objects, and the file stays unsealed, so its size is a lower bound and is never guessed. See [the health of objects](../object-health.md).
 
-**Test.** The expected-failure test `open_file_loses_intact_stripes`.
+**Test.** `an_open_file_keeps_its_intact_stripes_and_has_no_known_end`, and on a mount `a_file_that_loses_an_object_while_it_is_open_keeps_its_intact_stripes`.

@@ -11,8 +11,8 @@ reads of intact bytes waited. After its removal they still waited, where they ha
 **Fix.** An incomplete member may form a read-only write set if no remaining replica is complete.
 The fencing rules are unchanged.
 
-**Open.** Reads still wait while the damaged source is down. The record does not tell a finished partial copy from one that is still being
-rebuilt, and admitting both [blocked the returned source](rebuilding_copy_blocks_returned_copy.md). The expected-failure test is
+While the damaged source is down, the [object's health](../object-health.md) tells a finished partial copy from one that is being rebuilt.
+Admitting both [blocked the returned source](rebuilding_copy_blocks_returned_copy.md). The test is
 `a_partial_copy_serves_reads_while_its_damaged_source_is_down`.
 
 **Test.** Seen failing without the fix: `a_partial_copy_serves_its_intact_bytes_without_a_spare`. The regression has

@@ -1,4 +1,4 @@
-# A migration that has swapped blocks the release of a damaged file (open)
+# A migration that has swapped blocks the release of a damaged file
 
 **Found by.** An independent tester (a model).
 
@@ -6,6 +6,6 @@
 
 **Cause.** A migration ends once every object has activated its epoch and committed the swap. A release aborts only one that has not swapped.
 
-**Fix.** None was built, for lack of time. It needs a new metadata command that ends such a migration without its lost objects.
+**Fix.** A swap ends without the objects that the record lists as lost. See [the health of objects](../object-health.md).
 
-**Test.** The expected-failure test `swapped_migration_blocks_archive_recovery`.
+**Test.** `a_migration_that_has_swapped_without_a_lost_object_blocks_no_release`.
