@@ -29,6 +29,8 @@ command -v pkg-config >/dev/null || missing_packages+=(pkg-config)
 python3 -c 'import ensurepip' 2>/dev/null || missing_packages+=(python3-venv)
 if ((${#missing_packages[@]})); then install_packages "${missing_packages[@]}"; fi
 
+# Each crate is built once, so incremental state would only cost time and disk space.
+export CARGO_INCREMENTAL=0
 target_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 mkdir -p "$target_directory/ci"
 step_timeout_seconds=1500

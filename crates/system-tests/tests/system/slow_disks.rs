@@ -12,7 +12,13 @@ use crate::fixture::*;
 const WRITER_COUNT: u64 = 32;
 
 async fn start_cluster() -> (Cluster, Client, Arc<File>) {
-    let cluster = Cluster::start().await;
+    start_cluster_with_seed(None).await
+}
+
+async fn start_cluster_with_seed(placement_seed: Option<u64>) -> (Cluster, Client, Arc<File>) {
+    let mut options = stripefs_metadata::MetadataOptions::default();
+    options.controller.placement_seed = placement_seed;
+    let cluster = Cluster::start_with(options, |_, _| {}).await;
     let (client, _) = cluster.start_client(WaitPolicy::Timeout);
     let file = open_striped(&client, 4).await;
     file.write_at(0, create_data(1, 4 * UNIT)).await.unwrap();
@@ -64,10 +70,22 @@ async fn a_slow_disk_loses_its_traffic_and_returns_once_it_is_fast() {
 
 #[tokio::test(start_paused = true)]
 async fn no_degree_of_slowness_and_no_return_of_a_slow_disk_stalls_a_write_for_five_seconds() {
+    check_degrees_of_slowness(None).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a write took 5.")]
+async fn a_slow_disk_stalls_no_write_in_any_placement() {
+    for placement_seed in 1..=7 {
+        check_degrees_of_slowness(Some(placement_seed)).await;
+    }
+}
+
+async fn check_degrees_of_slowness(placement_seed: Option<u64>) {
     // A healthy disk needs 2.4 s for all writes in flight.
     const HEALTHY_DURATION: Duration = Duration::from_millis(75);
     for slowdown in [1.2, 1.8, 2.0, 2.2, 3.0, 3.9, 4.5, 10.0] {
-        let (cluster, _client, file) = start_cluster().await;
+        let (cluster, _client, file) = start_cluster_with_seed(placement_seed).await;
         cluster.change_durations.iter().for_each(|duration| *duration.lock() = HEALTHY_DURATION);
         run_writers(&file, 3, Duration::ZERO).await;
         *cluster.change_durations[1].lock() = HEALTHY_DURATION.mul_f64(slowdown);
