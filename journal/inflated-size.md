@@ -28,3 +28,6 @@ write recalls its own mount, and a recall during a write counted as a second wri
 
 A file with cached pages keeps its true size, because the zeros in its last page would become content. Beside a shared mapping an inflation would gain nothing:
 `fuse_dio_wr_exclusive_lock` serializes all writes while `FUSE_I_CACHE_IO_MODE` is set. Only [a backing inode](backing-inode.md) avoids that.
+
+When the last handle that has read pages is closed, the mount calls `POSIX_FADV_DONTNEED`, and inflates again if `cachestat` then counts no page. Otherwise one look
+at a checkpoint would serialize the rest of it. An invalidation was not used, because it also drops pages that another handle has [mapped and pinned](bugs/read_into_mapping_loses_data.md).

@@ -23,3 +23,5 @@ SIGKILL ends the process.
 
 **Tests.** `write_completes_while_an_mmap_of_its_process_waits_for_it`, which timed out without the fix of 1. The expected-failure test
 `first_mmap_deadlocks_with_write` shows 2.
+
+**Rejected attempt.** With [a backing inode](../backing-inode.md) no `mmap` waits for a write, but it had other wrong answers.

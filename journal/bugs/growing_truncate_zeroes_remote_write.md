@@ -26,6 +26,10 @@ The reviewer's script lost 12 of 370 records before and 0 of 345 after; under `S
 **What remains.** By the source, if a program stores zeros over another mount's write in that part of the page before the truncate has returned, that store is ignored.
 Its write-back is the same as one with the kernel's zeros.
 
+A stress run did not reproduce it: in 1,511 rounds beside extending truncates, half of them under `SCHED_IDLE`, a zero was stored just after the remote write, and none was lost.
+[A backing inode](../backing-inode.md) removes the cause, but was not kept. Raising the size before the reply was worked out and not built: the kernel then no longer waits
+for a write-back that it has already zeroed, which could erase the remote write.
+
 By the source, a worker that replaces another during such a truncate does not know the old size. That was not reproduced.
 
 **Test.** `write_backs::extending_truncates_keep_remote_writes_to_a_dirty_last_page`, `write_backs::store_of_zero_after_an_extending_truncate_replaces_a_remote_write`.

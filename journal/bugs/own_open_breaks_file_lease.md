@@ -18,3 +18,5 @@ An `O_PATH` descriptor also hid the lease from that check. The change is reverte
 | Keep the worker's descriptor open | `F_SETLEASE` would then always fail with `EAGAIN`. |
 
 **Test.** The expected-failure test `own_open_breaks_file_lease`.
+
+**Rejected attempt.** The reproducer passed with [a backing inode](../backing-inode.md), which had other wrong answers.

@@ -12,3 +12,5 @@ range satisfies. The page of `sendfile` is locked during the failover, and the w
 
 **Why it remains.** The read never reaches the mount's process, and only the append's reply releases the lock. An error there would break
 the guarantee that writes wait. Reads need `FOPEN_DIRECT_IO` for their consistency. Other mounts are not affected.
+
+**Failed attempt.** With [a backing inode](../backing-inode.md) and short reads that fail at once, each `pread` still waited 15 s. `sendfile` locks a page of the visible inode.

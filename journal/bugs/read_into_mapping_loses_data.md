@@ -31,3 +31,5 @@ refuse. `asynchronous_read_into_mapping_is_lost` shows it. These options were ex
 
 **Cost.** While any file of a mount is mapped through `O_RDWR`, direct reads parse their caller's `/proc/PID/maps`. On an overloaded machine that raised a
 cached read from 0.04 to 1.15 ms, so the result is kept for 100 ms or until the next page read or write-back.
+
+**Rejected attempt.** `asynchronous_read_into_mapping_is_lost` passed with [a backing inode](../backing-inode.md), which had other wrong answers.

@@ -11,3 +11,5 @@ Its stores and writes waited too. No call failed. Without signals the longest ca
 before the kernel has dropped its pages could return old bytes. The stall ends about 3 s after the last signal.
 
 **Test.** The expected-failure test `repeated_reloads_stall_truncate`.
+
+**Rejected attempt.** The longest truncate took 5.1 s with [a backing inode](../backing-inode.md), which had other wrong answers.

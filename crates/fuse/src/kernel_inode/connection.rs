@@ -22,6 +22,8 @@ use crate::notification_thread::run_notification;
 pub(crate) const LOCK_ATTRIBUTE: &str = "system.stripefs.lock";
 /// `FUSE_NOTIFY_STORE`.
 const STORE_CODE: i32 = 4;
+/// The number of `cachestat`, which is the same on x86-64 and AArch64.
+const CACHESTAT_CALL: libc::c_long = 451;
 
 /// `fuse_out_header` and `fuse_notify_store_out`.
 #[repr(C)]
@@ -156,7 +158,22 @@ impl Connection {
         self.sync_range(call, range, libc::SYNC_FILE_RANGE_WRITE).await?
     }
 
-    /// See [`is_own_thread`] for the open.
+    /// Drops the pages that are clean and unreferenced, and returns the number of the others. It fails before Linux 6.5.
+    pub(super) async fn drop_unused_pages(self: &Arc<Self>, call: OwnCall) -> io::Result<u64> {
+        self.start_own_call(call, |directory, name| {
+            let file = open_own_name(directory, name)?;
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+            // The length 0 means the whole file, and the first count is that of the cached pages.
+            let (range, mut counts) = ([0_u64; 2], [0_u64; 5]);
+            // SAFETY: the arrays have the layouts of `cachestat_range` and `cachestat`.
+            let result = unsafe {
+                libc::syscall(CACHESTAT_CALL, file.as_raw_fd(), &raw const range, &raw mut counts, 0)
+            };
+            (result == 0).then_some(counts[0]).ok_or_else(io::Error::last_os_error)
+        })
+        .await
+    }
+
     async fn sync_range(
         self: &Arc<Self>,
         call: OwnCall,
@@ -165,8 +182,7 @@ impl Connection {
     ) -> io::Result<io::Result<()>> {
         let (offset, length) = (range.start as i64, (range.end - range.start) as i64);
         self.start_own_call(call, move |directory, name| {
-            let file =
-                rustix::fs::openat(directory, name, rustix::fs::OFlags::NONBLOCK, rustix::fs::Mode::empty())?;
+            let file = open_own_name(directory, name)?;
             // SAFETY: the call has no preconditions.
             let result = unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, flags) };
             Ok((result == 0).then_some(()).ok_or_else(io::Error::last_os_error))
@@ -189,6 +205,11 @@ impl Connection {
         });
         async move { task.await? }
     }
+}
+
+/// See [`is_own_thread`].
+fn open_own_name(directory: BorrowedFd, name: &str) -> io::Result<OwnedFd> {
+    Ok(rustix::fs::openat(directory, name, rustix::fs::OFlags::NONBLOCK, rustix::fs::Mode::empty())?)
 }
 
 /// Returns whether a request comes from this process, whose opens need no handle.

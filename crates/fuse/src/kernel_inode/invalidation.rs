@@ -147,15 +147,21 @@ impl KernelInode {
         // because of the zeros after the end of the file.
         let inode = self.clone();
         let invalidation = tokio::spawn(async move { inode.invalidate_unlocked_pages().await });
-        _ = tokio::time::timeout(LOST_LEASE_TIMEOUT, invalidation).await;
+        let has_dropped_pages = tokio::time::timeout(LOST_LEASE_TIMEOUT, invalidation).await.is_ok();
         let start_time = Instant::now();
         let try_inflate = |state: &mut CacheState| {
             let pages = self.pages.lock();
-            // The reads for which a refresh waits could not end at an inflated size.
-            if pages.refresh_call_count > 0 && start_time.elapsed() < LOST_LEASE_TIMEOUT {
+            // The reads for which a refresh waits could not end at an inflated size, and a seek would return it.
+            let must_wait = pages.refresh_call_count > 0 || state.is_seeking(Instant::now());
+            if must_wait && start_time.elapsed() < LOST_LEASE_TIMEOUT {
                 return false;
             }
-            if state.begin_unleased_period(pages.has_writable_mapping(), Instant::now()) {
+            // A truncate keeps a dirty last page in the cache, whose zeros would become content.
+            let may_keep_last_page =
+                !has_dropped_pages && pages.has_writable_mapping() && state.has_truncate();
+            if !may_keep_last_page
+                && state.begin_unleased_period(pages.has_writable_mapping(), Instant::now())
+            {
                 // It fails only if the kernel has no such inode.
                 _ = self.context.connection.raise_size(self.file, INFLATED_SIZE);
             }

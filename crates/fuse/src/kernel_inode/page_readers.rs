@@ -47,9 +47,27 @@ impl KernelInode {
     }
 
     /// Leaves an open handle for `last_page`, if another one has read pages.
-    pub(crate) fn remove_page_reader(&self, handle: &Arc<OpenFile>) {
+    pub(crate) fn remove_page_reader(self: &Arc<Self>, handle: &Arc<OpenFile>) {
         let mut readers = self.page_readers.lock();
-        readers.retain(|reader| reader.as_ptr() != Arc::as_ptr(handle));
+        let Some(index) = readers.iter().position(|reader| reader.as_ptr() == Arc::as_ptr(handle)) else {
+            return;
+        };
+        readers.remove(index);
         self.pages.lock().last_reader = readers.last().cloned().unwrap_or_default();
+        if readers.is_empty()
+            && let Some(read_count) = self.state.lock().find_idle_page_read_count()
+        {
+            tokio::spawn(self.clone().drop_unused_pages(read_count));
+        }
+    }
+
+    /// Lets the size be inflated again. An invalidation would also drop pages that another handle has mapped and pinned.
+    async fn drop_unused_pages(self: Arc<Self>, read_count: u64) {
+        let Ok(call) = self.build_passive_call().await else { return };
+        if matches!(self.context.connection.drop_unused_pages(call).await, Ok(0))
+            && !self.has_deferred_pages()
+        {
+            self.change_state(|state| state.record_empty_cache(read_count));
+        }
     }
 }

@@ -211,8 +211,11 @@ impl KernelInode {
         loop {
             self.wait_for_growth(&range).await;
             let level = self.pages.lock().get_lease_level();
-            let (loss_count, max_size) = (file.get_page_loss_count(), self.state.lock().get_max_size());
-            let extension_end = self.state.lock().get_overtaken_extension_end();
+            let loss_count = file.get_page_loss_count();
+            let (max_size, extension_end) = {
+                let state = self.state.lock();
+                (state.get_max_size(), state.get_overtaken_extension_end())
+            };
             let data = lease.read_pages(file, level, offset, length).await.map_err(to_errno)?;
             // The lease can end during that wait, so the data is fetched again.
             if level == PageLeaseLevel::WritablePages && !has_waited {
@@ -231,7 +234,7 @@ impl KernelInode {
                 // that size has confirmed it.
                 let is_beyond_end = |size| end < size;
                 if state.get_max_size().is_some_and(is_beyond_end)
-                    && max_size.is_none_or(is_beyond_end)
+                    && (max_size.is_none_or(is_beyond_end) || is_beyond_end(extension_end))
                     && last_excess != Some((end, state.get_excess_count()))
                 {
                     state.record_excess();

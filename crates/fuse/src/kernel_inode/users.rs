@@ -41,7 +41,7 @@ pub(super) struct Users {
     pub(super) has_concurrent_writers: bool,
     /// A recall has arrived during a write. That write can cause it too, so it inflates no size that a reader sees.
     pub(super) has_recall_during_write: bool,
-    /// The kernel has read pages. It does not report when it has dropped the last one.
+    /// The kernel may have pages. It does not report when it has dropped the last one.
     pub(super) has_pages: bool,
     /// Until then the mount takes no lease for the size alone, because its queries have delayed other mounts' changes.
     pub(super) lease_backoff_deadline: Option<Instant>,

@@ -109,6 +109,20 @@ fn appender_ends_the_inflation_until_it_closes_and_a_reader_does_not() {
 }
 
 #[test]
+fn inflation_resumes_once_no_mapping_has_pages() {
+    let directory = SharedDirectory::create();
+    let [file, _second_file] = create_empty_inflated_file(&directory, "file");
+    file.write_all_at(CONTENT, 0).unwrap();
+    let open_and_map = || Mapping::new(&open_file(&directory.get_path(0, "file")), CONTENT.len());
+    let mapping = open_and_map();
+    assert_eq!((mapping.load_byte(0), get_cached_size(&file)), (CONTENT[0], CONTENT.len() as u64));
+    drop(mapping);
+    wait_until("the size is inflated again", || is_inflated(&file));
+    open_file(&directory.get_path(1, "file")).write_all_at(b"A", 0).unwrap();
+    assert_eq!(read_with_sendfile(&file, 0, MIB), [b"A", &CONTENT[1..]].concat());
+}
+
+#[test]
 fn single_writer_and_overwriters_keep_the_true_size() {
     let directory = SharedDirectory::create();
     let file = open_file(&directory.get_path(0, "file"));

@@ -26,6 +26,7 @@ fn lost_lease_inflates_the_size_beside_calls_that_hold_the_inode_lock() {
         let files = [0, 1, 2, 3].map(|index| {
             let [writer, file] = [0, 1].map(|mount_index| cluster.open_file(mount_index, &index.to_string()));
             writer.write_all_at(&[1; 100], 0).unwrap();
+            assert_eq!(read_with_sendfile(&file, 0, 1000).len(), 100);
             (writer, Arc::new(file))
         });
         let pause = pause_storage_servers(cluster);

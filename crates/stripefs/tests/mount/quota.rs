@@ -7,7 +7,7 @@ use std::os::unix::fs::{FileExt, chown};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use libc::{EDQUOT, EXDEV};
-use rustix::fs::{CWD, FallocateFlags, RenameFlags, renameat_with};
+use rustix::fs::{CWD, FallocateFlags, FlockOperation, RenameFlags, flock, renameat_with};
 use stripefs_local::NodeKind;
 
 use crate::fixture::{CommandRunner, assert_contains};
@@ -352,13 +352,16 @@ fn map_file_at_full_quota(cluster: &TestCluster) -> (File, Mapping) {
 fn fsync_reports_a_failed_write_back_after_the_kernel_has_evicted_the_inode() {
     crate::workers::run_with_cluster("defaults", |cluster| {
         let (file, mapping) = map_file_at_full_quota(cluster);
+        flock(&file, FlockOperation::LockExclusive).unwrap();
         drop(file);
         (0..4096).for_each(|offset| mapping.store_byte(offset, 1));
         drop(mapping);
-        fs::rename(cluster.get_path(1, "file"), cluster.get_path(1, "renamed")).unwrap();
-        // The lookup evicts the inode.
-        assert!(!cluster.get_path(0, "file").exists());
-        let file = cluster.open_file(0, "renamed");
+        // This waits for the handle's release, until which the kernel keeps the inode.
+        flock(cluster.open_file(1, "file"), FlockOperation::LockExclusive).unwrap();
+        // A remount evicts the unused inodes.
+        rustix::mount::mount_remount(cluster.get_mount_point(0), rustix::mount::MountFlags::NOATIME, "")
+            .unwrap();
+        let file = cluster.open_file(0, "file");
         assert_eq!(get_errno(file.sync_all()), libc::EIO);
         file.sync_all().unwrap();
     });
@@ -383,7 +386,7 @@ fn fsync_reports_a_failure_of_the_mounts_own_write_back() {
         drop(file);
         (0..4096).for_each(|offset| mapping.store_byte(offset, 1));
         let reader = File::open(cluster.get_path(0, "file")).unwrap();
-        rustix::fs::flock(reader, rustix::fs::FlockOperation::Unlock).unwrap();
+        flock(reader, FlockOperation::Unlock).unwrap();
         drop(mapping);
         cluster.open_file(0, "file").sync_all().unwrap_err();
     });

@@ -170,6 +170,7 @@ pub(super) struct CacheState {
     answered_size_change: Option<AnsweredSizeChange>,
     /// When each page read began that awaits its reply.
     page_read_times: Vec<Instant>,
+    page_read_count: u64,
     update: Option<Update>,
     /// When the running query had its lease.
     query_start_time: Option<Instant>,
@@ -225,6 +226,7 @@ impl CacheState {
             allocation_conflict_time: None,
             answered_size_change: None,
             page_read_times: Vec::new(),
+            page_read_count: 0,
             update: None,
             query_start_time: None,
             slow_query_duration: Duration::ZERO,
@@ -352,13 +354,9 @@ impl CacheState {
     /// Reads then send a request, which waits for the cluster. An append's position shows that size, but a size that
     /// is too small would end reads silently.
     pub(super) fn begin_unleased_period(&mut self, has_writable_mapping: bool, now: Instant) -> bool {
-        // A truncate keeps a dirty last page in the cache, whose zeros would become content.
-        let may_keep_last_page =
-            has_writable_mapping && self.has_pages() && self.lock_holders.contains(&LockHolder::Truncate);
         let inflates = (has_writable_mapping || self.users.has_readers())
             && !self.is_inflated
             && !self.may_size_change_wait_for_page(now)
-            && !may_keep_last_page
             && !self.is_seeking(now);
         if inflates {
             // The kernel may have applied that reply before the inflation.
@@ -376,7 +374,7 @@ impl CacheState {
     }
 
     /// Returns whether `lseek(SEEK_END)` has its reply, and may not have read the size yet.
-    fn is_seeking(&self, now: Instant) -> bool {
+    pub(super) fn is_seeking(&self, now: Instant) -> bool {
         self.unapplied_reply.is_some_and(|reply| reply.kind == ReplyKind::Seek && now < reply.deadline)
     }
 
@@ -387,6 +385,10 @@ impl CacheState {
 
     pub(super) fn has_size_change(&self) -> bool {
         self.lock_holders.iter().any(|holder| holder.is_size_change())
+    }
+
+    pub(super) fn has_truncate(&self) -> bool {
+        self.lock_holders.contains(&LockHolder::Truncate)
     }
 
     pub(super) fn needs_refresh(&self) -> bool {
@@ -408,6 +410,7 @@ impl CacheState {
     }
 
     fn widen_size(&mut self, size: u64) {
+        self.excess_count += u64::from(size > self.size.max);
         self.size = self.size.include(Bounds::new(size));
         self.include_append_offsets(self.size);
     }

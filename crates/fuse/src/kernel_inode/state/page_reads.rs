@@ -31,6 +31,18 @@ impl CacheState {
     pub(crate) fn begin_page_read(&mut self, now: Instant) {
         self.record_pages();
         self.page_read_times.push(now);
+        self.page_read_count += 1;
+    }
+
+    /// Returns the number of page reads so far, if their pages serialize concurrent writers and no read is running.
+    pub(crate) fn find_idle_page_read_count(&self) -> Option<u64> {
+        (self.has_pages() && self.users.has_concurrent_writers && self.page_read_times.is_empty())
+            .then_some(self.page_read_count)
+    }
+
+    /// Records that the kernel had no page at some time after `read_count` page reads.
+    pub(crate) fn record_empty_cache(&mut self, read_count: u64) {
+        self.users.has_pages &= self.page_read_count != read_count;
     }
 
     pub(crate) fn end_page_read(&mut self, start_time: Instant) {
