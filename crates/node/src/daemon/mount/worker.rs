@@ -70,11 +70,12 @@ async fn serve_mount(configuration: &Configuration, context: &NodeContext, chann
     }
     channel.send_message(&WorkerMessage::Prepared, &[])?;
 
-    let (SupervisorMessage::Start { features, predecessor, device_number }, descriptors) =
+    let (SupervisorMessage::Start { features, predecessor, device_number }, mut descriptors) =
         channel.receive_message().await?
     else {
         bail!("the supervisor's second message is not Start");
     };
+    let backing = descriptors.split_off(descriptors.len().min(4)).try_into().ok();
     let [requests, notifications, sender, receiver] = take_descriptors(descriptors)?;
     let store = Store::recover(memory)?;
     context.runtime.spawn(send_heartbeats(context.runtime.clone(), client.clone(), store.clone()));
@@ -83,7 +84,13 @@ async fn serve_mount(configuration: &Configuration, context: &NodeContext, chann
         (&mount.get_mount_point(), &options),
         (
             &features,
-            Devices { requests, notifications, directory_sockets: [sender, receiver], device_number },
+            Devices {
+                backing,
+                requests,
+                notifications,
+                directory_sockets: [sender, receiver],
+                device_number,
+            },
         ),
         store,
         predecessor,
