@@ -36,7 +36,7 @@ The first version was still wrong in 2 to 4 of 320 rounds beside a second `sendf
 | The test kernel seems to wait for the old last page before a write raises the size. The refresh overtook that reply after 0.1 s, and released the read. | A trace |
 | That reply was applied during the read's fetch, so neither check saw it | Reading |
 
-With the first three, 1 of 1,280 rounds was wrong, with four 1 of 3,840, and with all five none of ROUNDS. The reproducer had no difference in 390 rounds.
+With the first three, 1 of 1,280 rounds was wrong, with four 1 of 3,520, and with all five none of 9,600. The reproducer had no difference in 390 rounds.
 
 **What remains.** By the source, if a page fault has filled the last page during such a cycle, a `sendfile` before the next refresh can copy its zeros.
 

@@ -27,7 +27,7 @@ const PART_COUNT: u64 = 16;
 /// Bounds the threads for parts, so that the mount can still start processes.
 const MAX_THREAD_COUNT: usize = 1024;
 
-pub(crate) fn invalidate_range(device: BorrowedFd, file: FileId, range: Range<u64>) {
+fn invalidate_range(device: BorrowedFd, file: FileId, range: Range<u64>) {
     // The request ID is 0.
     let fields = [0, file.0, range.start, range.end - range.start].map(u64::to_ne_bytes);
     let message =

@@ -43,10 +43,6 @@ impl KernelFeatures {
         self.offered_flags & InitFlags::FUSE_HAS_RESEND.bits() != 0
     }
 
-    pub(crate) fn has_passthrough(&self) -> bool {
-        self.negotiated_flags & InitFlags::FUSE_PASSTHROUGH.bits() != 0
-    }
-
     /// Describes each feature that the kernel lacks, and its effect.
     pub fn list_missing_features(&self) -> Vec<&'static str> {
         let allows_mappings = self.offered_flags & InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP.bits() != 0;

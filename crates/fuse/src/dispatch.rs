@@ -53,14 +53,13 @@ pub(crate) fn configure_kernel(config: &mut KernelConfig) -> io::Result<()> {
         // Without it, `io_uring` fills the rest of a short read with the same bytes again.
         | InitFlags::FUSE_ASYNC_DIO
         | InitFlags::FUSE_HANDLE_KILLPRIV_V2;
-    let optional = InitFlags::FUSE_PASSTHROUGH | InitFlags::FUSE_CACHE_SYMLINKS;
+    let optional = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP | InitFlags::FUSE_CACHE_SYMLINKS;
     config.add_capabilities(required | (optional & config.capabilities())).map_err(|missing| {
         io::Error::other(format!("the kernel lacks {missing:?}; stripefs needs Linux 5.11 or later"))
     })?;
     // After an asynchronous read-ahead, `sendfile` looks its pages up again. An invalidation that has waited for
     // them often drops them first, so frequent writes could starve it.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
-    config.set_max_stack_depth(1).map_err(|_| io::ErrorKind::InvalidInput)?;
     config.set_max_write(MAX_REQUEST_SIZE).map_err(|_| io::ErrorKind::InvalidInput)?;
     config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).map_err(|_| io::ErrorKind::InvalidInput)?;
     Ok(())
@@ -319,9 +318,6 @@ impl Filesystem for Dispatcher {
         &self, request: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
-        if self.file_system.has_backing_connection() {
-            return reply.ok();
-        }
         if let Some(preparation) = self.file_system.prepare_release(handle) {
             let record = self.file_system.record_unowned_handle(handle);
             return run!(self, request, reply, |file_system, _| {
@@ -341,7 +337,7 @@ impl Filesystem for Dispatcher {
 
     fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         run!(self, request, reply, |file_system, caller| {
-            Ok(NewHandle { handle: file_system.open_directory(caller, to_file_id(node)).await?, keeps_pages: false, backing_id: None })
+            Ok(NewHandle { handle: file_system.open_directory(caller, to_file_id(node)).await?, keeps_pages: false })
         });
     }
 

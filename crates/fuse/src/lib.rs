@@ -10,7 +10,6 @@
 
 mod abandoned_pages;
 mod accounting;
-mod backing;
 pub mod control;
 mod convert;
 mod device;
@@ -36,7 +35,6 @@ mod worker;
 
 pub use abandoned_pages::drop_abandoned_pages;
 pub use accounting::RequestMetrics;
-pub use backing::BackingMount;
 pub use device::KernelFeatures;
 pub use mount::{Mount, MountError};
 pub use options::{MountOptions, UnknownMountOption};

@@ -42,7 +42,6 @@ pub struct Mount {
     features: KernelFeatures,
     device_number: (u32, u32),
     directory_sockets: [UnixDatagram; 2],
-    pub backing: Option<crate::BackingMount>,
 }
 
 impl Mount {
@@ -68,15 +67,7 @@ impl Mount {
         let features = negotiator.get_features(&config, hidden_flags).map_err(to_mount_error)?;
         let (device_number, _) = get_identity(mount_point).map_err(to_mount_error)?;
         let directory_sockets = UnixDatagram::pair().map_err(to_mount_error)?.into();
-        let backing = features.has_passthrough().then(|| crate::BackingMount::create().ok()).flatten();
-        Ok(Self {
-            backing,
-            session,
-            mount_point: mount_point.into(),
-            features,
-            device_number,
-            directory_sockets,
-        })
+        Ok(Self { session, mount_point: mount_point.into(), features, device_number, directory_sockets })
     }
 
     /// Returns the major and minor number, which identify the file system after its mount point has changed.

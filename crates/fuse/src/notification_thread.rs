@@ -3,7 +3,6 @@
 //! Such a notification waits uninterruptibly for a page that an unanswered request has locked. If the process were
 //! killed, a thread that shared that device would keep the request from failing, and both would wait forever.
 
-use crate::isolated_thread::retain_descriptors;
 use std::cell::RefCell;
 use std::io;
 use std::os::fd::RawFd;
@@ -16,7 +15,23 @@ thread_local! {
     static PARTNER: RefCell<Option<Sender<Notification>>> = const { RefCell::new(None) };
 }
 
-fn start_partner(descriptors: [RawFd; 3]) -> io::Result<Sender<Notification>> {
+/// Gives the calling thread its own descriptor table, with only `descriptors`.
+fn retain_descriptors(mut descriptors: [RawFd; 2]) -> io::Result<()> {
+    descriptors.sort_unstable();
+    let [low, high] = descriptors.map(RawFd::unsigned_abs);
+    for range in [high + 1..u32::MAX, low + 1..high, 0..low].into_iter().filter(|range| !range.is_empty()) {
+        // SAFETY: the descriptors stay open in all other threads, and this one uses none of them.
+        if unsafe {
+            libc::syscall(libc::SYS_close_range, range.start, range.end - 1, libc::CLOSE_RANGE_UNSHARE)
+        } != 0
+        {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
+}
+
+fn start_partner(descriptors: [RawFd; 2]) -> io::Result<Sender<Notification>> {
     let (sender, notifications) = channel::<Notification>();
     std::thread::Builder::new().name("fuse-notify".into()).spawn(move || {
         if retain_descriptors(descriptors).is_ok() {
@@ -28,7 +43,7 @@ fn start_partner(descriptors: [RawFd; 3]) -> io::Result<Sender<Notification>> {
 
 /// Runs `notify`, which uses no descriptor but `descriptors`. Those are the same in every call.
 pub(crate) async fn run_notification(
-    descriptors: [RawFd; 3],
+    descriptors: [RawFd; 2],
     notify: impl FnOnce() -> io::Result<()> + Send + 'static,
 ) -> io::Result<()> {
     let run_on_partner = move |partner: &mut Option<Sender<Notification>>| {

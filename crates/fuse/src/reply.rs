@@ -26,13 +26,16 @@ pub(crate) struct NewHandle {
     pub(crate) handle: FileHandle,
     /// Otherwise the kernel writes back and drops all pages of the file.
     pub(crate) keeps_pages: bool,
-    pub(crate) backing_id: Option<u32>,
 }
 
 impl NewHandle {
+    /// For the mount's own open. No request has this ID, so its release changes nothing.
+    pub(crate) const OWN: Self = Self { handle: FileHandle(0), keeps_pages: true };
+
     fn get_flags(&self) -> FopenFlags {
         let mut flags = FILE_OPEN_FLAGS;
-        flags.set(FopenFlags::FOPEN_KEEP_CACHE, self.keeps_pages && self.backing_id.is_none());
+        flags.set(FopenFlags::FOPEN_KEEP_CACHE, self.keeps_pages);
+        flags.set(FopenFlags::FOPEN_NOFLUSH, self.handle == Self::OWN.handle);
         flags
     }
 }
@@ -72,20 +75,8 @@ implement_respond! {
     ReplyStatx: |reply, attributes: FileAttr| {
         reply.statx(&CACHE_TIMEOUT, &StatxAttr { btime: Some(attributes.crtime), ..attributes.into() })
     };
-    ReplyOpen: |reply, new: NewHandle| match new.backing_id {
-        None => reply.opened(new.handle, new.get_flags()),
-        Some(id) => {
-            // SAFETY: the ID is registered, and the wrapper is not dropped.
-            let id = std::mem::ManuallyDrop::new(unsafe { reply.wrap_backing(id) });
-            reply.opened_passthrough(new.handle, new.get_flags(), &id)
-        }
-    };
+    ReplyOpen: |reply, new: NewHandle| reply.opened(new.handle, new.get_flags());
     ReplyCreate: |reply, (attributes, new): (FileAttr, NewHandle)| {
-        if let Some(id) = new.backing_id {
-            // SAFETY: the ID is registered, and the wrapper is not dropped.
-            let id = std::mem::ManuallyDrop::new(unsafe { reply.wrap_backing(id) });
-            return reply.created_passthrough(&CACHE_TIMEOUT, &attributes, NODE_GENERATION, new.handle, new.get_flags(), &id);
-        }
         reply.created(&CACHE_TIMEOUT, &attributes, NODE_GENERATION, new.handle, new.get_flags())
     };
     ReplyDirectory: |reply, listing: Listing| send_listing(reply, &listing);

@@ -217,17 +217,10 @@ pub(crate) struct RequestRunner {
     requests: Arc<Mutex<FxHashMap<RequestId, Arc<RunningRequest>>>>,
     /// The highest ID of a request that has waited for the running writes.
     last_barrier_id: AtomicU64,
-    /// Separates the request IDs of the two connections.
-    id_base: u64,
 }
 
 impl RequestRunner {
-    pub(crate) fn new(
-        client: Client,
-        accounting: Arc<Accounting>,
-        thread_count: usize,
-        id_base: u64,
-    ) -> Self {
+    pub(crate) fn new(client: Client, accounting: Arc<Accounting>, thread_count: usize) -> Self {
         Self {
             client,
             accounting,
@@ -235,7 +228,6 @@ impl RequestRunner {
             runtime: Handle::current(),
             requests: Arc::default(),
             last_barrier_id: AtomicU64::new(0),
-            id_base,
         }
     }
 
@@ -304,7 +296,7 @@ impl RequestRunner {
         operation: impl FnOnce(Caller) -> F,
     ) {
         let caller = Caller {
-            request_id: request.request_id().0 & !RESEND_FLAG | self.id_base,
+            request_id: request.request_id().0 & !RESEND_FLAG,
             uid: request.uid().unwrap_or(INVALID_ID),
             gid: request.gid().unwrap_or(INVALID_ID),
             thread_id: request.pid(),

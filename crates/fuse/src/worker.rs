@@ -18,7 +18,7 @@ use crate::accounting::{Accounting, RequestMetrics};
 use crate::device::{KernelFeatures, Negotiator, SocketSession};
 use crate::dispatch::Dispatcher;
 use crate::inspection::Thread;
-use crate::kernel_inode::{BackingDevices, Connection, Context, SecretDirectory};
+use crate::kernel_inode::{Connection, Context, SecretDirectory};
 use crate::lock_waits::LockWait;
 use crate::operations::FileSystem;
 use crate::request::RequestRunner;
@@ -45,8 +45,6 @@ pub enum Predecessor {
 pub struct Devices {
     pub requests: OwnedFd,
     pub notifications: OwnedFd,
-    /// See [`crate::BackingMount::get_descriptors`].
-    pub backing: Option<[OwnedFd; 2]>,
     /// See [`crate::Mount::get_directory_sockets`].
     pub directory_sockets: [OwnedFd; 2],
     /// See [`crate::Mount::get_device_number`].
@@ -91,15 +89,13 @@ impl Worker {
         let connection = Connection::new(
             (notifier.clone(), notifier_descriptor),
             devices.notifications,
-            devices.backing.map(|[device, root]| BackingDevices { device, root }),
             secret_directory.clone(),
         );
-        let connection = Arc::new(connection);
         let context =
-            Context { client: client.clone(), store: store.clone(), connection: connection.clone() };
+            Context { client: client.clone(), store: store.clone(), connection: Arc::new(connection) };
         let file_system = Arc::new(FileSystem::new(context, cluster_id, accounting.clone(), options));
         let thread_count = config.n_threads.unwrap_or(1);
-        let runner = Arc::new(RequestRunner::new(client.clone(), accounting.clone(), thread_count, 0));
+        let runner = Arc::new(RequestRunner::new(client.clone(), accounting, thread_count));
         let buffers = RequestBuffers::new(thread_count, store.clone());
         let mut requests = buffers.list_initial_requests();
         let SocketSession { session, socket, .. } = SocketSession::new(
@@ -133,16 +129,6 @@ impl Worker {
             .name("fuse-session".into())
             .spawn(move || result_sender.set(session.run()).is_ok())?;
         socket.switch_to_device(devices.requests.as_fd(), &requests)?;
-        if let Some(backing) = &connection.backing {
-            let notifier = SocketSession::new(Negotiator::default(), features, &config)?;
-            notifier.socket.switch_to_device(backing.device.as_fd(), &[])?;
-            notifier.session.notifier().resend()?;
-            let runner = Arc::new(RequestRunner::new(client.clone(), accounting, thread_count, 1 << 62));
-            let dispatcher = crate::backing::BackingDispatcher { file_system: file_system.clone(), runner };
-            let SocketSession { session, socket, .. } = SocketSession::new(dispatcher, features, &config)?;
-            std::thread::Builder::new().name("fuse-backing".into()).spawn(move || session.run())?;
-            socket.switch_to_device(backing.device.as_fd(), &[])?;
-        }
         client.resume_session();
         Ok(Self { file_system, runner, mount_point: mount_point.into(), secret_directory, session_result })
     }

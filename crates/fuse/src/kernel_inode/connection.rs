@@ -6,7 +6,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::{Arc, Weak};
 
 use fuser::{INodeNo, Notifier};
@@ -40,6 +40,8 @@ struct StoreMessage {
 /// What the `LOOKUP` of a secret name resolves to.
 #[derive(Clone)]
 pub(super) struct OwnCall {
+    /// It is 0 unless the call belongs to a refresh.
+    pub(super) id: u64,
     pub(super) inode: Weak<KernelInode>,
     pub(super) attributes: Attributes,
     /// The kernel should apply `attributes` while this is alive. A call can outlast its refresh.
@@ -49,8 +51,7 @@ pub(super) struct OwnCall {
 pub(crate) struct Connection {
     notifier: Notifier,
     notifier_descriptor: RawFd,
-    pub(super) fuse_device: OwnedFd,
-    pub(crate) backing: Option<super::BackingDevices>,
+    fuse_device: OwnedFd,
     pub(crate) secret_directory: Arc<SecretDirectory>,
     /// A name in the secret directory ends with an index into this. Lookups of different names do not wait for each other.
     own_calls: Mutex<Vec<Option<OwnCall>>>,
@@ -60,17 +61,9 @@ impl Connection {
     pub(crate) fn new(
         (notifier, notifier_descriptor): (Notifier, RawFd),
         fuse_device: OwnedFd,
-        backing: Option<super::BackingDevices>,
         secret_directory: Arc<SecretDirectory>,
     ) -> Self {
-        Self {
-            notifier,
-            notifier_descriptor,
-            fuse_device,
-            backing,
-            secret_directory,
-            own_calls: Mutex::default(),
-        }
+        Self { notifier, notifier_descriptor, fuse_device, secret_directory, own_calls: Mutex::default() }
     }
 
     /// Runs a notification that may wait for a page, and thus for another request of this mount.
@@ -78,15 +71,7 @@ impl Connection {
         &self,
         notify: impl FnOnce() -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
-        run_notification(
-            [
-                self.notifier_descriptor,
-                self.fuse_device.as_raw_fd(),
-                self.backing.as_ref().map_or(0, |backing| backing.device.as_raw_fd()),
-            ],
-            notify,
-        )
-        .await
+        run_notification([self.notifier_descriptor, self.fuse_device.as_raw_fd()], notify).await
     }
 
     /// Makes the kernel discard the attribute replies in flight. It does not block.
@@ -100,6 +85,11 @@ impl Connection {
         // The length 0 means the rest of the file.
         let length = i64::try_from(range.end).map_or(0, |end| end - offset);
         self.notifier.inval_inode(INodeNo(file.0), offset, length)
+    }
+
+    /// Like [`Self::invalidate_pages`] for a whole file, but no page delays the others.
+    pub(super) fn invalidate_around_blocked_pages(&self, file: FileId) {
+        crate::abandoned_pages::invalidate_around_blocked_pages(self.fuse_device.as_fd(), [file]);
     }
 
     /// Raises the size to `size`, which is not 0. It blocks while a read fills the last page.
@@ -147,6 +137,55 @@ impl Connection {
         self.start_own_call(call, |directory, name| {
             let path = format!("/proc/thread-self/fd/{}/{name}", directory.as_raw_fd());
             Ok(rustix::fs::removexattr(path, LOCK_ATTRIBUTE)?)
+        })
+        .await
+    }
+
+    /// Makes the kernel write back all dirty pages, and keep them. The inner result is that of the write-backs.
+    pub(super) async fn sync_pages(self: &Arc<Self>, call: OwnCall) -> io::Result<io::Result<()>> {
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        self.sync_range(call, 0..i64::MAX as u64, flags).await
+    }
+
+    /// Makes the kernel send the dirty pages of `range`, and waits for no reply.
+    pub(super) async fn start_write_back(
+        self: &Arc<Self>,
+        call: OwnCall,
+        range: Range<u64>,
+    ) -> io::Result<()> {
+        self.sync_range(call, range, libc::SYNC_FILE_RANGE_WRITE).await?
+    }
+
+    /// Drops the pages that are clean and unreferenced, and returns the number of the others. It fails before Linux 6.5.
+    pub(super) async fn drop_unused_pages(self: &Arc<Self>, call: OwnCall) -> io::Result<u64> {
+        self.start_own_call(call, |directory, name| {
+            let file = open_own_name(directory, name)?;
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+            // The length 0 means the whole file, and the first count is that of the cached pages.
+            let (range, mut counts) = ([0_u64; 2], [0_u64; 5]);
+            // SAFETY: the arrays have the layouts of `cachestat_range` and `cachestat`.
+            let result = unsafe {
+                libc::syscall(CACHESTAT_CALL, file.as_raw_fd(), &raw const range, &raw mut counts, 0)
+            };
+            (result == 0).then_some(counts[0]).ok_or_else(io::Error::last_os_error)
+        })
+        .await
+    }
+
+    async fn sync_range(
+        self: &Arc<Self>,
+        call: OwnCall,
+        range: Range<u64>,
+        flags: u32,
+    ) -> io::Result<io::Result<()>> {
+        let (offset, length) = (range.start as i64, (range.end - range.start) as i64);
+        self.start_own_call(call, move |directory, name| {
+            let file = open_own_name(directory, name)?;
+            // SAFETY: the call has no preconditions.
+            let result = unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, flags) };
+            Ok((result == 0).then_some(()).ok_or_else(io::Error::last_os_error))
         })
         .await
     }

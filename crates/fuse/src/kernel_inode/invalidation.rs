@@ -10,8 +10,9 @@ use stripefs_protocol::page_lease::WHOLE_FILE;
 use tokio::sync::Semaphore;
 
 use super::KernelInode;
+use super::last_page::REFRESH_POLL_INTERVAL;
 use super::pages::ListedRange;
-use super::state::{INFLATED_SIZE, PARK_TIMEOUT};
+use super::state::{CacheState, INFLATED_SIZE, PARK_TIMEOUT};
 
 /// Well below the time for which other mounts wait past the end of a lease.
 const LOST_LEASE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -49,18 +50,18 @@ impl KernelInode {
         extent: ChangeExtent,
         change: impl Future<Output = Result<T, E>> + Unpin,
     ) -> Result<T, E> {
+        self.record_copy_end();
+        self.pages.lock().has_stores_after_growth = false;
         let range = match extent {
             ChangeExtent::Range(ref range) => range.clone(),
             ChangeExtent::Append => self.state.lock().get_min_size().unwrap_or(0)..u64::MAX,
             ChangeExtent::Truncate { size } => size..u64::MAX,
         };
-        self.write_back_stores(range.clone()).await;
+        self.wait_for_deferred_pages(range.clone()).await;
         let may_shrink = matches!(extent, ChangeExtent::Truncate { .. });
         let create_cleanup = || Box::pin(self.clone().handle_failed_change(range.clone(), may_shrink));
         let result = self.context.client.run_with_cleanup(self.file, change, || create_cleanup()).await;
-        if may_shrink && result.is_ok() {
-            self.invalidate_pages(range.clone()).await;
-        }
+        self.discard_last_page(&range, None);
         if result.is_err() {
             create_cleanup().await;
         }
@@ -146,25 +147,61 @@ impl KernelInode {
         // because of the zeros after the end of the file.
         let inode = self.clone();
         let invalidation = tokio::spawn(async move { inode.invalidate_unlocked_pages().await });
-        _ = tokio::time::timeout(LOST_LEASE_TIMEOUT, invalidation).await;
-        let has_writable_mapping = self.pages.lock().has_writable_mapping();
-        self.change_state(|state| {
-            if state.begin_unleased_period(has_writable_mapping, Instant::now()) {
+        let has_dropped_pages = tokio::time::timeout(LOST_LEASE_TIMEOUT, invalidation).await.is_ok();
+        let start_time = Instant::now();
+        let try_inflate = |state: &mut CacheState| {
+            let pages = self.pages.lock();
+            // The reads for which a refresh waits could not end at an inflated size, and a seek would return it.
+            let must_wait = pages.refresh_call_count > 0 || state.is_seeking(Instant::now());
+            if must_wait && start_time.elapsed() < LOST_LEASE_TIMEOUT {
+                return false;
+            }
+            // A truncate keeps a dirty last page in the cache, whose zeros would become content.
+            let may_keep_last_page =
+                !has_dropped_pages && pages.has_writable_mapping() && state.has_truncate();
+            if !may_keep_last_page
+                && state.begin_unleased_period(pages.has_writable_mapping(), Instant::now())
+            {
                 // It fails only if the kernel has no such inode.
                 _ = self.context.connection.raise_size(self.file, INFLATED_SIZE);
             }
-        });
+            true
+        };
+        while !self.change_state(try_inflate) {
+            tokio::time::sleep(REFRESH_POLL_INTERVAL).await;
+        }
     }
 
     /// Drops all pages, without waiting behind one whose read or write-back cannot reach the cluster.
     pub(crate) async fn invalidate_unlocked_pages(&self) {
         if self.state.lock().has_pages() {
-            self.sweep_range(WHOLE_FILE).await;
+            tokio::select! {
+                biased;
+                () = self.sweep_range(WHOLE_FILE) => {}
+                Ok(()) = self.sweep_during_truncate() => {}
+            }
             self.wait_for_deferred_pages(WHOLE_FILE).await;
         } else {
             // It fails only if the kernel has no such inode.
             _ = self.context.connection.displace_replies(self.file);
         }
+    }
+
+    /// During a truncate the kernel sends no write-back, so a dirty page blocks a sweep without a request.
+    async fn sweep_during_truncate(&self) -> std::io::Result<()> {
+        loop {
+            tokio::time::sleep(LOCKED_PAGE_TIMEOUT).await;
+            let may_have_dirty_pages = self.pages.lock().may_have_dirty_pages();
+            if may_have_dirty_pages && self.state.lock().has_size_change() {
+                break;
+            }
+        }
+        let (connection, file) = (self.context.connection.clone(), self.file);
+        let invalidate_file = move || {
+            connection.invalidate_around_blocked_pages(file);
+            Ok(())
+        };
+        self.context.connection.run_blocking(invalidate_file).await
     }
 
     async fn sweep_range(&self, range: Range<u64>) {
@@ -194,15 +231,27 @@ impl KernelInode {
     async fn send_invalidation(&self, range: Range<u64>) {
         let span = self.pages.lock().copies.find_span(&range);
         let parts = divide_range(range, span);
-        join_all(parts.into_iter().map(|part| self.notify_invalidation(part))).await;
+        join_all(parts.into_iter().map(|part| self.invalidate_unparked_pages(part))).await;
+    }
+
+    async fn invalidate_unparked_pages(&self, range: Range<u64>) {
+        loop {
+            let parts = subtract_ranges(range.clone(), self.pages.lock().parked_ranges.clone());
+            let is_blocking =
+                |parked: &Range<u64>| parts.iter().any(|part| !intersect_ranges(part, parked).is_empty());
+            let wait_for_parked_read =
+                self.wait_for_pages(|pages| pages.parked_ranges.iter().any(is_blocking));
+            tokio::select! {
+                biased;
+                _ = join_all(parts.iter().map(|part| self.notify_invalidation(part.clone()))) => return,
+                () = wait_for_parked_read => {}
+            }
+        }
     }
 
     async fn notify_invalidation(&self, range: Range<u64>) {
         let (connection, file) = (self.context.connection.clone(), self.file);
-        let backing_invalidation = self.context.connection.invalidate_backing_pages(file, range.clone());
-        let invalidation =
-            self.context.connection.run_blocking(move || connection.invalidate_pages(file, &range));
-        match tokio::join!(invalidation, backing_invalidation).0 {
+        match self.context.connection.run_blocking(move || connection.invalidate_pages(file, &range)).await {
             Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
                 tracing::warn!(%file, "cannot drop the kernel's pages: {error}");
             }

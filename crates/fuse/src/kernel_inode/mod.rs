@@ -7,19 +7,24 @@
 //! `state` decides what to do, `updates`, `growth`, `truncation` and `pages` do it through `connection`, and this module is
 //! the interface of the requests. `users` has the one exception, the inflated size of a file that concurrent writers extend.
 
-mod backing_file;
 mod connection;
+mod copied_ranges;
 mod deferred_failures;
 mod deferred_pages;
 mod eviction;
+mod growth;
 mod invalidation;
+mod last_page;
 mod mapped_buffers;
 mod page_copies;
+mod page_readers;
 mod page_recovery;
 mod pages;
+mod parking;
 mod secret_directory;
 mod state;
 mod table;
+mod truncation;
 mod update_queue;
 mod updates;
 mod users;
@@ -27,7 +32,7 @@ mod write_backs;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
@@ -38,7 +43,6 @@ use stripefs_layout::Generation;
 use stripefs_protocol::metadata::PrivilegeDetails;
 use tokio::sync::{Notify, watch};
 
-pub(crate) use self::backing_file::{BackingDevices, BackingRecord};
 pub(crate) use self::connection::{Connection, LOCK_ATTRIBUTE, is_own_thread};
 pub(crate) use self::deferred_pages::count_deferred_pages;
 pub(crate) use self::invalidation::ChangeExtent;
@@ -55,6 +59,7 @@ pub(crate) use self::{
     deferred_failures::DeferredFailure, deferred_pages::DeferredPage, page_copies::PageCopy,
 };
 use crate::convert::to_errno;
+use crate::handles::OpenFile;
 
 type Result<T> = std::result::Result<T, Errno>;
 
@@ -79,8 +84,10 @@ pub(crate) struct KernelInode {
     /// The first handle creates it.
     lease: OnceLock<PageLease>,
     pages: Mutex<Pages>,
-    backing_id: Mutex<Option<(Record<BackingRecord>, u32)>>,
-    backing_registration: tokio::sync::Mutex<()>,
+    /// Shared by the mount's running calls of `sync_file_range`.
+    own_sync_lock: tokio::sync::RwLock<()>,
+    /// The open handles that have read pages.
+    page_readers: Mutex<Vec<Weak<OpenFile>>>,
     /// A task runs the steps of `state`. It changes only under the lock of `state`.
     has_update_task: AtomicBool,
     has_lock_call: AtomicBool,
@@ -106,8 +113,8 @@ impl KernelInode {
             state_change: Notify::new(),
             lease: OnceLock::new(),
             pages: Mutex::new(Pages::new(file)),
-            backing_id: Mutex::default(),
-            backing_registration: Default::default(),
+            own_sync_lock: Default::default(),
+            page_readers: Mutex::default(),
             has_update_task: AtomicBool::new(false),
             has_lock_call: AtomicBool::new(false),
             failures: Mutex::new((0, Errno::EIO)),
@@ -200,7 +207,6 @@ impl KernelInode {
             state.remove_handle(usage);
             if !state.has_handles() {
                 self.release_lease();
-                self.release_backing_id();
                 self.remove_page_copies();
             }
         });
@@ -239,7 +245,9 @@ impl KernelInode {
                 let refresh = self.wait_until(|state| !state.needs_refresh() || !state.has_handles());
                 tokio::time::timeout(LOCK_TIMEOUT, refresh).await.unwrap_or(Ok(()))?;
             }
-            ReplyCondition::Update(version) => self.wait_for_version(version).await?,
+            ReplyCondition::Update(version) => {
+                self.wait_until(|state| state.can_report_size(attributes.size, version)).await?
+            }
         }
         // It fails only if the kernel has no such inode, and so nothing to keep.
         _ = self.context.connection.displace_replies(self.file);
@@ -275,6 +283,8 @@ impl KernelInode {
 
     /// Precedes the reply to a probe of the file's capabilities, with which the kernel begins a size change.
     pub(crate) async fn prepare_size_change(self: &Arc<Self>) -> Result<()> {
+        // During a truncate the kernel holds write-backs, so a dirty page would block the recall of another mount's.
+        self.write_back_stores(0..u64::MAX).await;
         self.change_state(CacheState::begin_probe);
         let _probe = PendingProbe(self);
         self.wait_for_true_size().await
@@ -297,9 +307,9 @@ impl KernelInode {
     }
 
     pub(crate) fn begin_write(self: &Arc<Self>, writer: Writer, range: Range<u64>) -> PendingWrite<'_> {
-        let offset = range.start;
+        let Range { start: offset, end } = range;
         let (id, position) = self.change_state(|state| state.begin_write(writer, range));
-        PendingWrite { inode: self, id, is_stored: false, offset, position }
+        PendingWrite { inode: self, id, is_stored: false, offset, end, position }
     }
 
     /// Returns whether the kernel may have taken the `size` of a truncate from its cache.
@@ -351,18 +361,42 @@ impl LockedRequest {
         mut attributes: Attributes,
     ) -> Result<Attributes> {
         let inode = &self.inode;
-        let (version, has_lease) = inode.change_state(|state| {
-            state.freeze();
-            (state.get_version(), state.has_lease())
-        });
-        // No recall has reported the changes since the result of an earlier worker, or those before the lease.
-        if version != self.start_version || is_resent || has_lease && !self.had_lease {
-            attributes = inode.context.client.get_attributes(inode.file).await.map_err(to_errno)?;
-        }
+        // Only an update can change the size without zeroing bytes of a dirty last page; see `growth`.
+        let keeps_size = self.holder != LockHolder::Truncate && inode.pages.lock().has_writable_mapping();
+        let can_freeze =
+            |state: &CacheState| !keeps_size || !state.has_handles() || state.find_stable_size().is_some();
+        let (version, stable_size) = loop {
+            inode.wait_until(can_freeze).await?;
+            let result = inode.change_state(|state| {
+                can_freeze(state).then(|| {
+                    let stable_size = state.find_stable_size().filter(|_| keeps_size && state.has_handles());
+                    state.freeze();
+                    (state.get_version(), state.has_lease(), stable_size)
+                })
+            });
+            let Some((version, has_lease, stable_size)) = result else { continue };
+            // No recall has reported the changes since the result of an earlier worker, or those before the lease.
+            if version != self.start_version || is_resent || has_lease && !self.had_lease {
+                attributes = inode.context.client.get_attributes(inode.file).await.map_err(to_errno)?;
+            }
+            // If the lease was lost during that query, `stable_size` would replace the inflated size with an old one.
+            if stable_size.is_none() || !inode.state.lock().may_be_inflated() {
+                break (version, stable_size);
+            }
+            inode.change_state(CacheState::unfreeze);
+        };
         *inode.attributes.lock() = Some(attributes.clone());
+        let version = stable_size.map_or(version, |(size, version)| {
+            attributes.size = size;
+            version
+        });
         let (reply, caller) =
             ((attributes.size, (&attributes).into()), (thread_id != 0).then_some(thread_id));
+        let may_zero_dirty_page =
+            self.holder == LockHolder::Truncate && inode.pages.lock().may_have_dirty_pages();
+        let cached_size = if may_zero_dirty_page { Box::pin(inode.query_cached_size()).await } else { None };
         inode.change_state(|state| {
+            state.record_size_before_forced_reply(cached_size);
             state.record_forced_reply(reply, version, caller.map(Writer::Thread), Instant::now())
         });
         Ok(attributes)
@@ -371,7 +405,14 @@ impl LockedRequest {
     /// Precedes the reply to `fallocate` or `copy_file_range`, which has changed `range` and may have extended the file.
     pub(crate) async fn complete_change(&self, range: Range<u64>, extends: bool) {
         let end = if extends { range.end } else { 0 };
-        self.inode.change_state(|state| state.record_allocation(end, self.start_version, Instant::now()));
+        self.inode.prepare_extension(end).await;
+        let record_allocation = |state: &mut CacheState| {
+            let exposed_range = state.find_exposed_range(end);
+            state.record_allocation(end, self.start_version, Instant::now());
+            exposed_range
+        };
+        let exposed_range = self.inode.run_after_truncations(end, record_allocation).await;
+        let range = exposed_range.map_or(range.start, |exposed| exposed.start.min(range.start))..range.end;
         self.inode.invalidate_pages(range).await;
     }
 
@@ -394,6 +435,7 @@ pub(crate) struct PendingWrite<'a> {
     is_stored: bool,
     /// The kernel's offsets, which differ from the file's for an append beside another mount's change.
     offset: u64,
+    end: u64,
     pub(crate) position: WritePosition,
 }
 
@@ -448,13 +490,20 @@ impl PendingWrite<'_> {
         let (inode, id) = (self.inode, self.id);
         // The kernel drops only the pages at its own offset, and before Linux 6.12 only before the write.
         inode.invalidate_written_pages(range.clone()).await;
-        if let Some(size) = inode.change_state(|state| state.prepare_write_reply(id))
+        inode.run_unless_queue_is_full(inode.prepare_extension(range.end)).await;
+        if let Some(size) =
+            inode.run_after_truncations(range.end, |state| state.prepare_write_reply(id)).await
             && let Err(error) = inode.send_size(size).await
         {
             tracing::warn!(file = %inode.file, size, "cannot raise the kernel's size: {error}");
         }
         self.is_stored = true;
-        let version = inode.change_state(|state| state.record_stored_write(id, range.end, Instant::now()));
+        let (exposed_range, version) = inode.change_state(|state| {
+            (state.find_exposed_range(self.end), state.record_stored_write(id, range.end, Instant::now()))
+        });
+        if let Some(exposed_range) = exposed_range {
+            inode.invalidate_written_pages(exposed_range).await;
+        }
         if let Some(version) = version {
             // The data is stored, and the update is repeated.
             _ = inode.wait_for_version(version).await;

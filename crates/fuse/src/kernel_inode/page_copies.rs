@@ -161,6 +161,14 @@ impl PageCopies {
         PageOrigin { data: original.into(), loss_count: loss_counts.into_iter().min().flatten() }
     }
 
+    /// Returns the copy of one page from `offset` on, without its trailing zeros.
+    pub(super) fn read_page_end(&self, offset: u64) -> Bytes {
+        let index = offset % self.page_size as u64;
+        let data =
+            self.entries.get(&(offset - index)).map(|entry| entry.record.read().data).unwrap_or_default();
+        data.slice(data.len().min(index as usize)..)
+    }
+
     /// Returns the part of `range` from its first copy to its last.
     pub(super) fn find_span(&self, range: &Range<u64>) -> Range<u64> {
         let mut offsets =

@@ -2,18 +2,20 @@
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
-use fuser::Errno;
 use stripefs_client::{Bytes, File, FileId, PageLeaseLevel};
 use stripefs_layout::intersect_ranges;
 
+use super::last_page::LastPage;
 use super::page_copies::PageCopies;
 use super::page_recovery::PersistentPageState;
-use super::state::{CacheState, LOCK_TIMEOUT};
+use super::parking::check_short_read;
 use super::write_backs::WriteBacks;
 use super::{KernelInode, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
+use crate::inspection::Thread;
 
 pub(super) struct Pages {
     pub(super) copies: PageCopies,
@@ -22,10 +24,23 @@ pub(super) struct Pages {
     /// The open handles through which a program can store to a page.
     mappable_handles: Vec<Weak<OpenFile>>,
     pub(super) is_evicting: bool,
+    /// A `copy_file_range` to a partial page has its reply, and may not have returned.
+    pub(super) has_unfinished_copy: bool,
     /// The reads and write-backs that await their reply, and so block an invalidation of their pages.
     pub(super) locked_ranges: Vec<Range<u64>>,
+    /// The reads that wait for the size. They fetch their data afterwards, so an invalidation omits their pages.
+    pub(super) parked_ranges: Vec<Range<u64>>,
     /// The unfinished parts of [`KernelInode::invalidate_unlocked_pages`].
     pub(super) swept_ranges: Vec<Range<u64>>,
+    /// The kernel's size, while a step raises it.
+    pub(super) growth_offset: Option<u64>,
+    /// Since the last change began, a write-back has had stores after the old size of a forced growth. Later zeros there are stores.
+    pub(super) has_stores_after_growth: bool,
+    pub(super) last_page: Weak<LastPage>,
+    /// The handle of the latest page read.
+    pub(super) last_reader: Weak<OpenFile>,
+    /// The calls of refreshes that are in the kernel, where they can wait for a page.
+    pub(super) refresh_call_count: usize,
 }
 
 impl Pages {
@@ -36,8 +51,15 @@ impl Pages {
             persistent_state: PersistentPageState::new(file),
             mappable_handles: Vec::new(),
             is_evicting: false,
+            has_unfinished_copy: false,
             locked_ranges: Vec::new(),
+            parked_ranges: Vec::new(),
             swept_ranges: Vec::new(),
+            growth_offset: None,
+            has_stores_after_growth: false,
+            last_page: Weak::new(),
+            last_reader: Weak::new(),
+            refresh_call_count: 0,
         }
     }
 
@@ -62,6 +84,14 @@ impl Pages {
         let sweeps = self.swept_ranges.iter().filter(|swept| !intersect_ranges(swept, range).is_empty());
         sweeps.map(|swept| swept.end).max()
     }
+
+    pub(super) fn has_parked_reads(&self) -> bool {
+        !self.parked_ranges.is_empty()
+    }
+
+    pub(super) fn is_growing_into(&self, range: &Range<u64>) -> bool {
+        self.has_writable_mapping() && self.growth_offset.is_some_and(|offset| offset < range.end)
+    }
 }
 
 /// Keeps a range in one of the lists of [`Pages`].
@@ -78,6 +108,15 @@ impl Drop for ListedRange<'_> {
         if let Some(index) = ranges.iter().position(|range| *range == self.range) {
             ranges.swap_remove(index);
         }
+    }
+}
+
+/// A page read that awaits its reply, with its start time.
+struct PendingRead<'a>(&'a KernelInode, Instant);
+
+impl Drop for PendingRead<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().end_page_read(self.1);
     }
 }
 
@@ -111,6 +150,12 @@ impl KernelInode {
         ListedRange { inode: self, get_list, range }
     }
 
+    pub(super) fn park_range(&self, range: Range<u64>) -> ListedRange<'_> {
+        let parked_range = self.list_range(|pages| &mut pages.parked_ranges, range);
+        self.state_change.notify_waiters();
+        parked_range
+    }
+
     /// Waits for `condition`, which may depend on the parked reads and on the growth.
     pub(super) async fn wait_for_pages(&self, condition: impl Fn(&Pages) -> bool) {
         loop {
@@ -122,37 +167,29 @@ impl KernelInode {
         }
     }
 
-    async fn fetch_pages(
+    /// Reads into the page cache. The kernel fills a short page with zeros, and returns those up to its size.
+    pub(crate) async fn read_pages(
         self: &Arc<Self>,
-        file: &File,
-        range: Range<u64>,
-        level: PageLeaseLevel,
-    ) -> Result<Bytes> {
-        self.pages.lock().persistent_state.set_has_pages(&self.context.store, true);
-        self.wait_for_deferred_pages(range.clone()).await;
-        let lease = self.lease.get().ok_or(Errno::EBADF)?;
-        lease.read_pages(file, level, range.start, (range.end - range.start) as usize).await.map_err(to_errno)
-    }
-
-    /// Answers a page fault. A short reply would lower the size, so the last page is padded, and a request that passes
-    /// it fails. The kernel then reads single pages.
-    pub(crate) async fn read_backing_pages(
-        self: &Arc<Self>,
-        file: &File,
+        caller: Thread,
+        handle: &Arc<OpenFile>,
         offset: u64,
         length: usize,
     ) -> Result<Bytes> {
-        let range = offset..offset + length as u64;
+        let range = offset..offset.saturating_add(length as u64);
         let _locked_range = self.lock_range(range.clone());
-        self.state.lock().record_pages();
-        let (level, loss_count) = (self.pages.lock().get_lease_level(), file.get_page_loss_count());
-        let mut data = Vec::from(self.fetch_pages(file, range.clone(), level).await?);
-        if data.len().next_multiple_of(rustix::param::page_size()) < length {
-            return Err(Errno::EIO);
-        }
-        data.resize(length, 0);
-        let (data, mut pages) = (Bytes::from(data), self.pages.lock());
-        if pages.has_writable_mapping() {
+        let start_time = Instant::now();
+        self.pages.lock().last_reader = Arc::downgrade(handle);
+        self.change_state(|state| state.begin_page_read(start_time));
+        let _read = PendingRead(self, start_time);
+        self.pages.lock().persistent_state.set_has_pages(&self.context.store, true);
+        let (data, loss_count) = tokio::select! {
+            biased;
+            result = self.fetch_pages(caller, &handle.file, range.clone()) => result?,
+            result = self.read_last_page(&range) => result?,
+        };
+        let mut pages = self.pages.lock();
+        // Only `read_last_page` overtakes a deferred write-back, which needs the old copy and then records the same data.
+        if pages.has_writable_mapping() && !pages.write_backs.deferred_pages.has_page(&range, u64::MAX) {
             pages.copies.record_fill(&self.context.store, range, &data, loss_count);
             drop(pages);
             self.limit_page_copies();
@@ -160,24 +197,63 @@ impl KernelInode {
         Ok(data)
     }
 
-    /// Answers `sendfile` on a kernel that serves it from pages. A short read fails while the size is too large.
-    pub(crate) async fn read_visible_pages(
+    /// Returns the data once the kernel's size suits it, with the lease's count of losses before it was read.
+    async fn fetch_pages(
         self: &Arc<Self>,
+        caller: Thread,
         file: &File,
-        offset: u64,
-        length: usize,
-    ) -> Result<Bytes> {
-        let range = offset..offset.saturating_add(length as u64);
-        let _locked_range = self.lock_range(range.clone());
-        self.change_state(CacheState::record_visible_pages);
-        self.write_back_stores(range.clone()).await;
-        _ = tokio::time::timeout(LOCK_TIMEOUT, self.wait_for_true_size()).await;
-        let max_size = self.state.lock().get_max_size();
-        let data = self.fetch_pages(file, range, PageLeaseLevel::Pages).await?;
-        let end = offset + data.len() as u64;
-        if data.len() < length && max_size.is_none_or(|size| end < size) {
-            return Err(Errno::EINVAL);
+        range: Range<u64>,
+    ) -> Result<(Bytes, Option<u64>)> {
+        let (offset, length) = (range.start, (range.end - range.start) as usize);
+        let lease = self.lease.get().ok_or(fuser::Errno::EBADF)?;
+        self.wait_for_deferred_pages(range.clone()).await;
+        let (mut last_check, mut last_excess, mut cached_size, mut has_waited) = (None, None, None, false);
+        loop {
+            self.wait_for_growth(&range).await;
+            let level = self.pages.lock().get_lease_level();
+            let loss_count = file.get_page_loss_count();
+            let (max_size, extension_end) = {
+                let state = self.state.lock();
+                (state.get_max_size(), state.get_overtaken_extension_end())
+            };
+            let data = lease.read_pages(file, level, offset, length).await.map_err(to_errno)?;
+            // The lease can end during that wait, so the data is fetched again.
+            if level == PageLeaseLevel::WritablePages && !has_waited {
+                has_waited = self.wait_for_forced_growth(offset, &data).await;
+                if has_waited {
+                    continue;
+                }
+            }
+            let end = offset + data.len() as u64;
+            let (is_too_large, excess_count) = self.change_state(|state| {
+                if data.len() == length {
+                    return (state.may_be_inflated(), state.get_excess_count());
+                }
+                state.record_end_of_file(end);
+                // Only a truncate makes the file end before a size that it had before the read. A refresh that leaves
+                // that size has confirmed it.
+                let is_beyond_end = |size| end < size;
+                if state.get_max_size().is_some_and(is_beyond_end)
+                    && (max_size.is_none_or(is_beyond_end) || is_beyond_end(extension_end))
+                    && last_excess != Some((end, state.get_excess_count()))
+                {
+                    state.record_excess();
+                    last_excess = Some((end, state.get_excess_count()));
+                }
+                (state.may_be_too_large(), state.get_excess_count())
+            });
+            let check = (excess_count, data.len() == length);
+            let is_truncated = data.len() < length && Some(end) < cached_size;
+            if !is_too_large || last_check.replace(check) == Some(check) && !is_truncated {
+                // Linux 7.3 waits for the last page before it applies the extension, so this read cannot wait for that.
+                if data.len() < length
+                    && end < extension_end.min(self.state.lock().get_overtaken_extension_end())
+                {
+                    check_short_read(caller, range, data.len()).await?;
+                }
+                return Ok((data, loss_count));
+            }
+            cached_size = self.park_read(caller, range.clone(), data.len()).await?;
         }
-        Ok(data)
     }
 }

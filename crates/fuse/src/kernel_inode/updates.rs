@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
 use rustix::fs::Statx;
 use stripefs_client::{Attributes, Error, FileId, PageCache, PageLeaseLevel, PageRecall};
@@ -14,7 +14,8 @@ use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout, timeout_at};
 
 use super::connection::{Connection, OwnCall};
-use super::state::{CacheState, INFLATED_SIZE, Step};
+use super::last_page::LastPage;
+use super::state::{CacheState, INFLATED_SIZE, LOCK_TIMEOUT, PARK_TIMEOUT, Step};
 use super::{KernelInode, Result, Version};
 use crate::convert::to_errno;
 use crate::task::start_task;
@@ -113,6 +114,19 @@ impl KernelInode {
         }
     }
 
+    /// Returns `None` if the size becomes unknown before `notification` ends. A page read then waits for the next
+    /// update, while `notification` may be waiting for that page.
+    pub(super) async fn run_unless_size_is_unknown<T>(
+        &self,
+        notification: impl Future<Output = T>,
+    ) -> Option<T> {
+        tokio::select! {
+            biased;
+            result = notification => Some(result),
+            _ = self.wait_until(CacheState::may_be_inflated) => None,
+        }
+    }
+
     /// Raises the kernel's size to `size`, and makes it discard the replies that could lower it again.
     pub(super) fn send_size(&self, size: u64) -> impl Future<Output = io::Result<()>> + use<> {
         let (connection, file) = (self.context.connection.clone(), self.file);
@@ -128,11 +142,39 @@ impl KernelInode {
     }
 
     async fn raise_size(self: &Arc<Self>, old_size: u64, size: u64) -> Result<()> {
-        self.invalidate_pages(old_size..u64::MAX).await;
+        if !self.wait_for_truncations(size).await {
+            self.state.lock().restart_update();
+            return Ok(());
+        }
+        let Some(growth) = self.begin_growth(old_size).await else { return Ok(()) };
+        // The kernel's size may be large enough, and then would not show whether the notification has run.
+        if self.state.lock().has_deferred_size() {
+            // It fails only if the kernel has no such inode.
+            _ = self.context.connection.displace_replies(self.file);
+            if self.query_cached_size().await >= Some(size) {
+                self.state.lock().record_raise(size, Instant::now());
+                return Ok(());
+            }
+        }
         if !self.state.lock().has_update() {
             return Ok(());
         }
-        let result = self.send_size(size).await;
+        let mut notification = Box::pin(self.send_size(size));
+        let Some(result) =
+            self.run_unless_size_is_unknown(growth.run_raise(size, &mut notification)).await.flatten()
+        else {
+            // Its thread may not have started yet, and would then undo the next update.
+            let has_ended = tokio::select! {
+                biased;
+                _ = &mut notification => true,
+                _ = timeout(PARK_TIMEOUT, self.wait_for_cached_size(size)) => false,
+            };
+            self.state.lock().record_raise(size, Instant::now());
+            if !has_ended {
+                self.detach_raise(size, notification);
+            }
+            return Ok(());
+        };
         match result {
             Ok(()) => self.state.lock().record_raise(size, Instant::now()),
             // The reply to `CREATE` has not been applied yet.
@@ -143,6 +185,15 @@ impl KernelInode {
             }
         }
         Ok(())
+    }
+
+    /// The thread of `notification` may not have started yet, and then raises the size after the next update.
+    pub(super) fn detach_raise(self: &Arc<Self>, size: u64, notification: impl Future + Send + 'static) {
+        let inode = self.clone();
+        tokio::spawn(async move {
+            notification.await;
+            inode.change_state(|state| state.record_overtaken_step(size));
+        });
     }
 
     async fn query_attributes(&self) -> Result<Attributes> {
@@ -157,18 +208,45 @@ impl KernelInode {
             // The others are those of the latest reply. The kernel still requests them before each permission check.
             (size, None) => Attributes { size, ..self.build_passive_call().await?.attributes },
         };
+        if self.wait_for_truncations(attributes.size).await {
+            let last_page = Box::pin(self.fetch_last_page(attributes.size)).await;
+            return self.apply_attributes(attributes, last_page).await;
+        }
+        // The size was inflated again while an earlier refresh waits for a parked read. That refresh's size
+        // releases the read, and the next update raises it.
+        let is_deadlocked = {
+            let pages = self.pages.lock();
+            pages.has_parked_reads() && pages.refresh_call_count > 0
+        };
+        if is_deadlocked && self.state.lock().may_be_inflated() {
+            let size = self.state.lock().limit_to_truncations(attributes.size);
+            tracing::warn!(file = %self.file, size, "a refresh has outlasted its lease, so the kernel gets an old size");
+            self.apply_attributes(Attributes { size, ..attributes }, None).await?;
+        }
+        self.state.lock().restart_update();
+        Ok(())
+    }
+
+    async fn apply_attributes(
+        self: &Arc<Self>,
+        attributes: Attributes,
+        last_page: Option<Arc<LastPage>>,
+    ) -> Result<()> {
+        let old_size = self.state.lock().get_min_size().filter(|size| *size < attributes.size);
+        let growth = OptionFuture::from(old_size.map(|size| self.begin_growth(size))).await;
         let refresh = Arc::new(());
         let call = OwnCall {
+            id: 0,
             inode: Arc::downgrade(self),
             attributes: attributes.clone(),
             refresh: Arc::downgrade(&refresh),
         };
         // An older reply could be applied after the refresh, if that finds nothing to change.
         _ = self.context.connection.displace_replies(self.file);
-        let mut calls = FuturesUnordered::new();
+        let (mut calls, mut check_time) = (FuturesUnordered::new(), Instant::now());
         while self.state.lock().get_refresh_size(attributes.size).is_some() {
             if calls.len() < MAX_REFRESH_CALL_COUNT {
-                calls.push(self.context.connection.query_cached_status(call.clone()));
+                calls.push(self.start_refresh_call(call.clone(), last_page.clone()));
             }
             match timeout(REFRESH_CALL_TIMEOUT, calls.next()).await {
                 Ok(Some(Ok(status))) => {
@@ -179,10 +257,23 @@ impl KernelInode {
                     }
                     self.start_lock_call(&mut self.state.lock());
                     sleep(RETRY_INTERVAL).await;
+                    // A size change that makes the kernel refuse may wait for a read that the growth has parked.
+                    let parks_reads = growth.is_some() && self.pages.lock().has_parked_reads();
+                    let mut state = self.state.lock();
+                    if parks_reads && state.find_blocking_size_change().is_some() {
+                        state.restart_update();
+                    }
                 }
                 Ok(Some(Err(error))) => {
                     tracing::warn!(file = %self.file, "cannot refresh the kernel's attributes: {error}");
                     return Err(Errno::EIO);
+                }
+                // The check displaces the replies to these calls, so it must leave them time to be applied.
+                Err(_) if check_time.elapsed() >= LOCK_TIMEOUT => {
+                    if self.raise_for_blocked_refresh(attributes.size).await {
+                        calls.clear();
+                    }
+                    check_time = Instant::now();
                 }
                 Ok(None) | Err(_) => {}
             }
@@ -196,7 +287,13 @@ impl KernelInode {
             Some(attributes) => attributes,
             None => self.query_attributes().await?,
         };
-        Ok(OwnCall { inode: Arc::downgrade(self), attributes, refresh: Weak::new() })
+        Ok(OwnCall { id: 0, inode: Arc::downgrade(self), attributes, refresh: Weak::new() })
+    }
+
+    /// Returns the kernel's size, unless the mount cannot call itself.
+    pub(super) async fn query_cached_size(self: &Arc<Self>) -> Option<u64> {
+        let call = self.build_passive_call().await.ok()?;
+        Some(self.context.connection.query_cached_status(call).await.ok()?.stx_size)
     }
 
     async fn inflate_size(self: &Arc<Self>) -> Result<()> {
@@ -247,6 +344,7 @@ impl KernelInode {
         if recall.is_lost {
             self.handle_lost_lease().await;
         } else {
+            self.wait_for_last_page_release(&recall.ranges).await;
             self.invalidate_ranges(&recall.ranges).await;
         }
         if recall.is_lost || recall.size.is_some() || recall.truncate_offset.is_some() {
@@ -286,10 +384,14 @@ impl Connection {
 
     /// Returns the reply to the `LOOKUP` of `name` in the secret directory.
     pub(crate) fn resolve_own_name(&self, name: &[u8]) -> Option<Attributes> {
-        let OwnCall { inode, mut attributes, refresh } = self.find_own_call(name)?;
+        let OwnCall { id, inode, mut attributes, refresh } = self.find_own_call(name)?;
         let size = inode.upgrade().and_then(|inode| {
             let mut state = inode.state.lock();
-            refresh.upgrade().and_then(|_| state.get_refresh_size(attributes.size))
+            refresh.upgrade().and_then(|_| state.get_refresh_size(attributes.size)).inspect(|size| {
+                if !state.has_applied_size(*size) {
+                    state.begin_truncation(id, *size);
+                }
+            })
         });
         match size {
             Some(size) => attributes.size = size,

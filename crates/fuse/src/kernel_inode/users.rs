@@ -43,8 +43,6 @@ pub(super) struct Users {
     pub(super) has_recall_during_write: bool,
     /// The kernel may have pages. It does not report when it has dropped the last one.
     pub(super) has_pages: bool,
-    /// Some of them belong to the visible inode.
-    pub(super) has_visible_pages: bool,
     /// Until then the mount takes no lease for the size alone, because its queries have delayed other mounts' changes.
     pub(super) lease_backoff_deadline: Option<Instant>,
     /// A write has appended, although its descriptor was opened without `O_APPEND`.
@@ -115,7 +113,7 @@ impl Users {
     pub(super) fn permit_inflation(&self) -> bool {
         let has_remote_writers = self.has_recall_during_write && !self.has_readers();
         (self.has_concurrent_writers || has_remote_writers || self.lease_backoff_deadline.is_some())
-            && !self.has_visible_pages
+            && !self.has_pages
             && !self.has_appenders()
     }
 }

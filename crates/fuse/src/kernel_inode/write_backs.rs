@@ -98,7 +98,8 @@ impl KernelInode {
     /// Answers a write-back. The reply must not wait for other mounts, which may be waiting for these pages.
     pub(crate) async fn write_back_pages(self: &Arc<Self>, offset: u64, data: Bytes) {
         let range = offset..offset.saturating_add(data.len() as u64);
-        let (data, arrival_time) = (data, Instant::now());
+        let (data, arrival_time) = (self.restore_zeroed_bytes(offset, data), Instant::now());
+        self.update_last_page(&range, &data);
         let is_single_page = data.len() <= rustix::param::page_size();
         if is_single_page {
             let is_serial = self.pages.lock().write_backs.continues_invalidation(offset);
@@ -135,13 +136,11 @@ impl KernelInode {
     /// Makes the kernel send the dirty pages after `offset` at once, so that an invalidation finds them clean.
     async fn start_bulk_write_back(self: Arc<Self>, offset: u64) {
         let end = self.pages.lock().copies.find_end(offset, BULK_WRITE_BACK_PAGE_COUNT);
-        if let Some(end) = end {
+        if let Some(end) = end
+            && let Ok(call) = self.build_passive_call().await
+        {
             // After a failure the invalidation writes the pages back itself.
-            _ = self
-                .context
-                .connection
-                .sync_backing_range(self.file, offset..end, libc::SYNC_FILE_RANGE_WRITE)
-                .await;
+            _ = self.context.connection.start_write_back(call, offset..end).await;
         }
         self.pages.lock().write_backs.is_starting_bulk_write_back = false;
     }
@@ -254,12 +253,7 @@ impl KernelInode {
                 }
             }),
         };
-        if self.state.lock().has_visible_pages() {
-            let (connection, file, range) = (self.context.connection.clone(), self.file, range.clone());
-            let invalidate = move || connection.invalidate_pages(file, &range);
-            _ = tokio::time::timeout(LOCKED_PAGE_TIMEOUT, self.context.connection.run_blocking(invalidate))
-                .await;
-        }
+        self.discard_last_page(&range, Some(arrival_time));
         let mut pages = self.pages.lock();
         pages.write_backs.running_count -= 1;
         let Err(error) = result else {
@@ -331,18 +325,28 @@ impl KernelInode {
     /// Stores what programs have changed in `range` through this mount's mappings.
     pub(crate) async fn write_back_stores(self: &Arc<Self>, range: Range<u64>) {
         if !self.pages.lock().may_have_dirty_pages() {
-            return self.wait_for_deferred_pages(range).await;
+            return;
         }
-        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
-            | libc::SYNC_FILE_RANGE_WRITE
-            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-        if Box::pin(self.context.connection.sync_backing_range(self.file, range.clone(), flags))
-            .await
-            .is_err()
-        {
-            self.invalidate_pages(range.clone()).await;
+        // The task records a failure even if this request is interrupted.
+        if *CAN_SYNC_PAGES && matches!(tokio::spawn(self.clone().sync_pages()).await, Ok(Some(()))) {
+            self.wait_for_deferred_pages(range).await;
+        } else {
+            self.invalidate_pages(range).await;
         }
-        self.wait_for_deferred_pages(range).await;
+    }
+
+    /// Unlike an invalidation, this keeps the pages that a program has pinned for I/O. Returns `None` if any may be dirty.
+    async fn sync_pages(self: Arc<Self>) -> Option<()> {
+        let call = self.build_passive_call().await.ok()?;
+        let _guard = self.own_sync_lock.read().await;
+        let result = self.context.connection.sync_pages(call).await.ok()?;
+        // A write-back was aborted with its worker. The kernel now counts that error as reported, and hides it from descriptors that are opened later.
+        result.map_err(|error| self.record_deferred_failure(error.into())).ok()
+    }
+
+    /// Waits until the running calls of [`Self::sync_pages`] have recorded their failures.
+    pub(crate) async fn wait_for_own_syncs(&self) {
+        drop(self.own_sync_lock.write().await);
     }
 
     /// Waits until the answered write-backs are stored and recalled, and reports the failures that `file` has seen.

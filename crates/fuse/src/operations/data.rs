@@ -61,15 +61,20 @@ impl FileSystem {
         if fills_page_cache && !open_file.has_lease {
             return Err(Errno::EIO);
         } else if fills_page_cache {
-            return Box::pin(open_file.inode.read_visible_pages(&open_file.file, offset, length))
-                .await
-                .map(ByteChain::from);
+            return Box::pin(open_file.inode.answer_page_read(
+                caller.get_thread(),
+                &open_file,
+                offset,
+                length,
+            ))
+            .await
+            .map(ByteChain::from);
         }
         let transfer = open_file.describe_transfer(Direction::Read, offset, length as u64);
         let location = self.locate_transfer(caller, &open_file, transfer, is_direct).await?;
         open_file
             .inode
-            .write_back_stores(location.offset..location.offset.saturating_add(length as u64))
+            .wait_for_deferred_pages(location.offset..location.offset.saturating_add(length as u64))
             .await;
         let data = read_known_bytes(&open_file.file, location.offset, length).await.map_err(to_errno)?;
         if !data.is_empty() {
@@ -131,33 +136,7 @@ impl FileSystem {
     pub(crate) async fn sync(&self, handle: FileHandle) -> Result<()> {
         let open_file = self.files.get(handle)?;
         let _request = open_file.inode.begin_locked_request(LockHolder::Other);
-        open_file.inode.write_back_stores(0..u64::MAX).await;
-        self.sync_backing_pages(handle).await
-    }
-
-    pub(crate) async fn read_backing_pages(
-        &self,
-        handle: FileHandle,
-        offset: u64,
-        length: usize,
-    ) -> Result<ByteChain> {
-        let open_file = self.files.get(handle)?;
-        open_file.inode.read_backing_pages(&open_file.file, offset, length).await.map(ByteChain::from)
-    }
-
-    pub(crate) async fn write_backing_pages(
-        &self,
-        file: stripefs_client::FileId,
-        offset: u64,
-        data: Bytes,
-    ) -> Result<u32> {
-        let length = data.len() as u32;
-        self.find_inode(file).ok_or(Errno::EBADF)?.write_back_pages(offset, data).await;
-        Ok(length)
-    }
-
-    pub(crate) async fn sync_backing_pages(&self, handle: FileHandle) -> Result<()> {
-        let open_file = self.files.get(handle)?;
+        open_file.inode.wait_for_own_syncs().await;
         open_file.inode.sync_write_backs(&open_file.file).await?;
         open_file.inode.take_deferred_failure()
     }
@@ -212,10 +191,14 @@ impl FileSystem {
         length: u64,
     ) -> Result<u64> {
         let (source, destination) = (self.files.get(source)?, self.files.get(destination)?);
-        source.inode.write_back_stores(source_offset..source_offset.saturating_add(length)).await;
+        source.inode.wait_for_deferred_pages(source_offset..source_offset.saturating_add(length)).await;
         let length = self
             .copy_chunks(caller, (&source, source_offset), (&destination, destination_offset), length)
             .await?;
+        // The kernel has no page at an inflated size.
+        if find_distance_from_end(destination_offset).is_none() {
+            destination.inode.prepare_copy_reply(destination_offset..destination_offset + length)?;
+        }
         Ok(length)
     }
 
@@ -249,6 +232,7 @@ impl FileSystem {
                         let append = Box::pin(destination.file.append_data(data).map_err(to_errno));
                         offset = destination.inode.run_change(ChangeExtent::Append, append).await?;
                     } else {
+                        destination.inode.check_copy(offset..offset + length)?;
                         let write = Box::pin(destination.file.write_at(offset, data).map_err(to_errno));
                         destination
                             .inode

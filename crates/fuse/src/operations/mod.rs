@@ -62,8 +62,6 @@ pub(crate) struct FileSystem {
     open_directories: Mutex<acl_cache::OpenDirectories>,
     kernel_permissions: kernel_permissions::KernelPermissions,
     inodes: Mutex<InodeTable>,
-    /// The latest handle of each thread, whose open continues with that of the backing file.
-    opened_handles: Mutex<rustc_hash::FxHashMap<u32, FileHandle>>,
 }
 
 impl FileSystem {
@@ -90,7 +88,6 @@ impl FileSystem {
             open_directories: Mutex::default(),
             kernel_permissions: Default::default(),
             inodes: Mutex::default(),
-            opened_handles: Mutex::default(),
         }
     }
 

@@ -107,8 +107,10 @@ impl FileSystem {
         }
         let (user, changes_size) = (caller.get_user(), changes.size.is_some());
         if changes.modification_time.is_some() {
-            // A later write-back would replace the time.
-            inode.write_back_stores(0..u64::MAX).await;
+            // A later write-back would replace the time. During a truncate the kernel sends none.
+            if holder != LockHolder::Truncate {
+                inode.write_back_stores(0..u64::MAX).await;
+            }
             inode.wait_for_deferred_pages(0..u64::MAX).await;
         }
         let extent = changes.size.map(|size| ChangeExtent::Truncate { size });

@@ -78,6 +78,9 @@ impl Drop for PendingOpen<'_> {
 impl FileSystem {
     /// The kernel implements `O_TRUNC` with a separate request, under its inode lock.
     pub(crate) async fn open(&self, caller: &Caller, file_id: FileId, flags: OpenFlags) -> Result<NewHandle> {
+        if is_own_thread(caller.thread_id) {
+            return Ok(NewHandle::OWN);
+        }
         self.check_caller(caller)?;
         let secret_directory = &self.context.connection.secret_directory;
         let _reference = secret_directory.add_reference(caller.get_thread());
@@ -97,9 +100,9 @@ impl FileSystem {
         let pending_open = PendingOpen(self, handle);
         inode.wait_until_current().await?;
         self.discard_cached_acls(caller, file_id).await;
-        let backing_id = inode.acquire_backing_id().await?;
+        inode.wait_for_copy_end().await;
         std::mem::forget(pending_open);
-        Ok(NewHandle { handle, keeps_pages: inode.has_leased_pages(), backing_id })
+        Ok(NewHandle { handle, keeps_pages: inode.has_leased_pages() })
     }
 
     pub(crate) async fn create_file(
@@ -135,9 +138,9 @@ impl FileSystem {
         inode.record_creation(caller.thread_id, attributes);
         let handle = self.insert_file(caller, file, flags)?;
         let pending_open = PendingOpen(self, handle);
-        let backing_id = inode.acquire_backing_id().await?;
+        inode.wait_for_copy_end().await;
         std::mem::forget(pending_open);
-        Ok((reply, NewHandle { handle, keeps_pages: inode.has_leased_pages(), backing_id }))
+        Ok((reply, NewHandle { handle, keeps_pages: inode.has_leased_pages() }))
     }
 
     /// Returns `None` if the entry is not a regular file.
@@ -205,21 +208,6 @@ impl FileSystem {
             open_file.inode.add_mappable_handle(&open_file);
         }
         self.files.insert(FileHandle(value.handle), open_file, record);
-        let mut handles = self.opened_handles.lock();
-        let handle = handles.entry(thread_id).or_insert(FileHandle(0));
-        handle.0 = handle.0.max(value.handle);
-    }
-
-    pub(crate) fn has_backing_connection(&self) -> bool {
-        self.context.connection.backing.is_some()
-    }
-
-    /// Returns the handle for the open of a backing file, and whether the kernel keeps its pages.
-    pub(crate) fn find_opened_handle(&self, thread_id: u32) -> (FileHandle, bool) {
-        let handle =
-            self.opened_handles.lock().get(&thread_id).copied().filter(|_| !is_own_thread(thread_id));
-        let find_handle = |handle| Some((handle, self.files.get(handle).ok()?.inode.has_leased_pages()));
-        handle.and_then(find_handle).unwrap_or((FileHandle(0), true))
     }
 
     /// Handles each `close(2)`, which releases the process's `fcntl` locks and reports a failed write.
@@ -227,7 +215,6 @@ impl FileSystem {
         let open_file = self.files.get(handle)?;
         open_file.inode.record_request(caller.thread_id);
         // This precedes every wait, in which the request of a killed caller is cancelled.
-        open_file.inode.write_back_stores(WHOLE_FILE).await;
         let has_had_locks = open_file.inode.has_had_locks.load(Ordering::SeqCst);
         let release = has_had_locks.then(|| self.start_lock_release(handle, open_file.clone(), owner.0));
         open_file.inode.wait_for_deferred_pages(WHOLE_FILE).await;
@@ -260,6 +247,7 @@ impl FileSystem {
             self.store.get_header().readable_handle_count.fetch_sub(1, Ordering::SeqCst);
         }
         open_file.inode.remove_mappable_handle(&open_file);
+        open_file.inode.remove_page_reader(&open_file);
         if open_file.has_lease {
             open_file.inode.remove_handle(open_file.usage);
         }

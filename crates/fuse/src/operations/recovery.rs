@@ -34,11 +34,6 @@ impl FileSystem {
                 inode.restore_append_offsets(record, value);
             }
         }
-        for (record, value) in self.store.take_records::<crate::kernel_inode::BackingRecord>()? {
-            if let Some(inode) = inodes.get(&value.file) {
-                inode.restore_backing_id(record, value);
-            }
-        }
         inodes.values().for_each(|inode| inode.reset_kernel_cache());
         for (record, value) in file_records {
             if let Some(file) = files.remove(&value.client_handle) {

@@ -14,6 +14,7 @@
 
 mod append_offsets;
 mod opens;
+mod page_reads;
 mod steps;
 mod writes;
 
@@ -25,6 +26,7 @@ use stripefs_handover::Record;
 
 use self::append_offsets::AppendOffsets;
 pub(crate) use self::append_offsets::AppendRecord;
+use self::page_reads::AnsweredSizeChange;
 pub(super) use self::steps::Step;
 use self::steps::Update;
 use self::writes::Write;
@@ -160,13 +162,22 @@ pub(super) struct CacheState {
     inflation_deadline: Option<Instant>,
     /// A version that was acknowledged without lowering the kernel's size.
     deferred_version: Version,
+    /// Counts the events after which the kernel's size may exceed the file's.
+    excess_count: u64,
     /// When an allocation first delayed the refresh that is due.
     allocation_conflict_time: Option<Instant>,
+    /// The latest size change, from its reply until it is known to have returned.
+    answered_size_change: Option<AnsweredSizeChange>,
+    /// When each page read began that awaits its reply.
+    page_read_times: Vec<Instant>,
+    page_read_count: u64,
     update: Option<Update>,
     /// When the running query had its lease.
     query_start_time: Option<Instant>,
     /// The total duration of the latest consecutive slow queries.
     slow_query_duration: Duration,
+    /// The size of a refresh that waits for a page read, while the kernel has at least that size.
+    pub(super) blocked_refresh_size: Option<u64>,
     /// No step begins until `update_queue` clears this.
     pub(super) is_update_queued: bool,
     writes: Vec<(u64, Write)>,
@@ -175,12 +186,16 @@ pub(super) struct CacheState {
     /// A forced reply is being prepared, which would undo an update.
     is_frozen: bool,
     unapplied_reply: Option<UnappliedReply>,
+    /// The kernel's size before the latest forced reply, if it was queried. An update that overtakes that reply changes `size`.
+    size_before_forced_reply: Option<u64>,
     pending_probe_count: usize,
     /// The number of announced size changes, and when the latest announcement expires.
     probes: Option<(usize, Instant)>,
     /// The kernel caches the probe of `fallocate` and `copy_file_range` until it applies attributes.
     is_probe_cached: bool,
     needs_lock: bool,
+    /// The ID and the size of each call of a refresh that has its reply, and may yet zero the pages after that size.
+    truncations: Vec<(u64, u64)>,
 }
 
 impl CacheState {
@@ -205,27 +220,35 @@ impl CacheState {
             acknowledged_version: Version::default(),
             applied_version: Version::default(),
             deferred_version: Version::default(),
+            excess_count: 0,
             pending_creation_count: 0,
             inflation_deadline: None,
             allocation_conflict_time: None,
+            answered_size_change: None,
+            page_read_times: Vec::new(),
+            page_read_count: 0,
             update: None,
             query_start_time: None,
             slow_query_duration: Duration::ZERO,
+            blocked_refresh_size: None,
             is_update_queued: false,
             writes: Vec::new(),
             write_count: 0,
             lock_holders: Vec::new(),
             is_frozen: false,
             unapplied_reply: None,
+            size_before_forced_reply: None,
             pending_probe_count: 0,
             probes: None,
             is_probe_cached: false,
             needs_lock: false,
+            truncations: Vec::new(),
         }
     }
 
     /// Assumes the worst about what another process has told the kernel.
     pub(super) fn forget_kernel_state(&mut self, now: Instant) {
+        self.record_answered_size_change(now);
         (self.is_size_unknown, self.is_probe_cached, self.has_restored_handles) = (true, true, true);
         self.has_been_inflated = true;
         // Version 1 of the mount's state has no such record.
@@ -331,8 +354,10 @@ impl CacheState {
     /// Reads then send a request, which waits for the cluster. An append's position shows that size, but a size that
     /// is too small would end reads silently.
     pub(super) fn begin_unleased_period(&mut self, has_writable_mapping: bool, now: Instant) -> bool {
-        let inflates =
-            (has_writable_mapping || self.users.has_readers()) && !self.is_inflated && !self.is_seeking(now);
+        let inflates = (has_writable_mapping || self.users.has_readers())
+            && !self.is_inflated
+            && !self.may_size_change_wait_for_page(now)
+            && !self.is_seeking(now);
         if inflates {
             // The kernel may have applied that reply before the inflation.
             self.unapplied_reply.iter_mut().for_each(|reply| reply.is_overtaken = true);
@@ -343,6 +368,7 @@ impl CacheState {
 
     /// Records that the kernel's size may exceed the file's until the next refresh.
     pub(super) fn record_excess(&mut self) {
+        self.excess_count += 1;
         (self.is_size_unknown, self.update) = (true, None);
         self.request_update();
     }
@@ -369,20 +395,12 @@ impl CacheState {
         self.needs_refresh
     }
 
-    pub(super) fn record_pages(&mut self) {
-        self.users.has_pages = true;
-    }
-
-    pub(super) fn record_visible_pages(&mut self) {
-        (self.users.has_pages, self.users.has_visible_pages) = (true, true);
-    }
-
-    pub(super) fn has_visible_pages(&self) -> bool {
-        self.users.has_visible_pages
-    }
-
-    pub(super) fn get_max_size(&self) -> Option<u64> {
-        (!self.may_be_inflated() && !self.has_deferred_size()).then_some(self.size.max)
+    /// Records a short read into the page cache, with which the kernel may lower its size.
+    pub(super) fn record_end_of_file(&mut self, offset: u64) {
+        if offset < self.size.min {
+            self.record_shrink();
+            self.widen_size(offset);
+        }
     }
 
     /// Precedes a reply that may lower the kernel's size.
@@ -392,6 +410,7 @@ impl CacheState {
     }
 
     fn widen_size(&mut self, size: u64) {
+        self.excess_count += u64::from(size > self.size.max);
         self.size = self.size.include(Bounds::new(size));
         self.include_append_offsets(self.size);
     }
@@ -420,9 +439,38 @@ impl CacheState {
         }
     }
 
+    /// Returns whether a reply may report `size`, for which it has requested `version`. A refresh can wait for the
+    /// archive tier, but a kernel without pages and with a larger size contradicts no reply.
+    pub(super) fn can_report_size(&self, size: u64, version: Version) -> bool {
+        let is_covered = self.blocked_refresh_size >= Some(size) && self.may_be_inflated();
+        self.is_applied(version)
+            || !self.has_handles()
+            || is_covered && !self.needs_refresh && self.lock_holders.is_empty()
+    }
+
     /// Returns the version to wait for, if a read that ends at `end` reveals an extension that the kernel lacks.
     pub(super) fn prepare_read_reply(&mut self, end: u64) -> Option<Version> {
         (end > self.size.min && !self.is_inflated).then(|| self.request_update())
+    }
+
+    pub(super) fn begin_truncation(&mut self, call_id: u64, size: u64) {
+        self.truncations.push((call_id, size));
+    }
+
+    pub(super) fn find_truncation(&self, call_id: u64) -> Option<u64> {
+        self.truncations.iter().filter(|(id, _)| *id == call_id).map(|(_, size)| *size).min()
+    }
+
+    pub(super) fn end_truncation(&mut self, call_id: u64) {
+        self.truncations.retain(|(id, _)| *id != call_id);
+    }
+
+    pub(super) fn limit_to_truncations(&self, size: u64) -> u64 {
+        self.truncations.iter().map(|(_, size)| *size).fold(size, u64::min)
+    }
+
+    pub(super) fn has_truncation_before(&self, end: u64) -> bool {
+        self.truncations.iter().any(|(_, size)| *size < end)
     }
 
     /// Stops updates until the forced reply. Attributes from before `get_version` changed are too old for it.
@@ -430,6 +478,10 @@ impl CacheState {
         self.record_shrink();
         (self.is_frozen, self.update) = (true, None);
         self.is_size_unknown |= std::mem::take(&mut self.is_inflated);
+    }
+
+    pub(super) fn unfreeze(&mut self) {
+        self.is_frozen = false;
     }
 
     /// `version` is the one from before the query of the attributes.
@@ -500,6 +552,7 @@ impl CacheState {
 
     pub(super) fn add_lock_holder(&mut self, holder: LockHolder) {
         self.record_applied_reply();
+        self.answered_size_change = None;
         self.lock_holders.push(holder);
         self.mark_overtaken_writes();
         self.set_append_continuation(None);
@@ -509,7 +562,10 @@ impl CacheState {
         }
     }
 
-    pub(super) fn remove_lock_holder(&mut self, holder: LockHolder, _now: Instant) {
+    pub(super) fn remove_lock_holder(&mut self, holder: LockHolder, now: Instant) {
+        if holder.is_size_change() {
+            self.record_answered_size_change(now);
+        }
         if let Some(index) = self.lock_holders.iter().position(|other| *other == holder) {
             self.lock_holders.swap_remove(index);
         }
@@ -539,6 +595,7 @@ impl CacheState {
             return;
         }
         self.size = Bounds { min: self.size.min.max(end), max: self.size.max.max(end) };
+        self.excess_count += 1;
         if self.is_inflated {
             return;
         }
@@ -553,3 +610,6 @@ impl CacheState {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -81,11 +81,42 @@ impl CacheState {
         self.update.is_some_and(|update| update.phase == Phase::Refreshing)
     }
 
+    /// Returns the kernel's size and its version, if that size is known and no step is changing it.
+    pub(crate) fn find_stable_size(&self) -> Option<(u64, Version)> {
+        let is_stable = self.find_raise().is_none() && !self.is_refreshing();
+        let is_known = self.has_size(self.size.min) || !self.has_steps() && !self.may_be_inflated();
+        (is_stable && is_known).then_some((self.size.min, self.applied_version))
+    }
+
     /// Returns the version of an update that is raising the size.
     pub(super) fn find_raise(&self) -> Option<Version> {
         self.update
             .filter(|update| matches!(update.phase, Phase::Raising { .. }))
             .map(|update| update.version)
+    }
+
+    /// Returns whether a page read whose data ends at `end` must wait for the update after a lost lease.
+    pub(crate) fn may_lack_extension(&self, end: u64) -> bool {
+        // The call of a refresh can wait for that page.
+        !self.is_acknowledged(self.lost_version)
+            && self.get_min_size().is_some_and(|size| size < end)
+            && !self.is_refreshing()
+            && !self.has_truncation_before(end)
+    }
+
+    /// Records the kernel's size during a raise, whose notification can wait for a page after it has set that size.
+    pub(crate) fn record_cached_size(&mut self, cached_size: u64) {
+        if let Some(Update { version, phase: Phase::Raising { size, .. }, .. }) = self.update
+            && version >= self.lost_version
+            && cached_size >= size
+        {
+            self.lost_version = Version::default();
+        }
+    }
+
+    /// Ends the running update without a result, so that the next one queries the size again.
+    pub(crate) fn restart_update(&mut self) {
+        self.update = None;
     }
 
     /// Returns whether the mount should take the inode lock, and report that with [`Self::add_lock_holder`].
@@ -190,6 +221,7 @@ impl CacheState {
                 }
                 self.acknowledged_version = self.acknowledged_version.max(update.version);
                 self.deferred_version = update.version;
+                self.excess_count += 1;
                 self.needs_lock = true;
             }
             Phase::Refreshing => {
@@ -291,6 +323,7 @@ impl CacheState {
         if !has_permissions || !(size..=max_size).contains(&cached_size) {
             // Each write that completes displaces a reply, and the lock stops them.
             self.needs_lock = true;
+            self.answered_size_change.iter_mut().for_each(|change| change.record_refusal(now));
             return false;
         }
         (self.size, self.permissions) = (Bounds::new(max_size), Some(permissions));

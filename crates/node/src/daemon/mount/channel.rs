@@ -17,7 +17,7 @@ use tokio::io::Interest;
 use tokio::net::UnixDatagram;
 
 const MAX_MESSAGE_SIZE: usize = 64 << 10;
-const ANCILLARY_SIZE: usize = rustix::cmsg_space!(ScmRights(6));
+const ANCILLARY_SIZE: usize = rustix::cmsg_space!(ScmRights(4));
 
 /// What a later change of the configuration file must not change.
 #[derive(Clone, Debug, Serialize, Deserialize)]

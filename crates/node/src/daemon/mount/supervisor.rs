@@ -76,9 +76,6 @@ pub fn run_supervisor(configuration: &Configuration) -> Result<()> {
         let mount = Mount::create(&mount_point, &options)?;
         record_connections(&[mount.get_device_number()]);
         start_cleaner(mount.create_request_device()?, &memory).context("cannot start the cleaner process")?;
-        if let Some(backing) = &mount.backing {
-            start_cleaner(backing.clone_device()?, &memory).context("cannot start the cleaner process")?;
-        }
         description.features = Some(mount.get_features());
         for feature in mount.get_features().list_missing_features() {
             tracing::warn!("the kernel lacks {feature}");
@@ -331,11 +328,10 @@ impl Supervisor {
     async fn start_worker(&mut self, predecessor: Predecessor) -> Result<(), WorkerEnd> {
         let (features, device_number) = (self.mount.get_features(), self.mount.get_device_number());
         let [sender, receiver] = self.mount.get_directory_sockets();
-        let mut descriptors =
-            vec![self.device.as_fd(), self.mount.get_notification_device(), sender, receiver];
-        descriptors.extend(self.mount.backing.iter().flat_map(|backing| backing.get_descriptors()));
-        self.worker
-            .send_message(&SupervisorMessage::Start { features, predecessor, device_number }, &descriptors);
+        self.worker.send_message(
+            &SupervisorMessage::Start { features, predecessor, device_number },
+            &[self.device.as_fd(), self.mount.get_notification_device(), sender, receiver],
+        );
         expect_message(&mut self.worker, WorkerMessage::Started).await?;
         tracing::info!(worker = self.worker.id, ?predecessor, "a worker has started");
         self.executable = self.worker.executable.clone();

@@ -70,12 +70,11 @@ async fn serve_mount(configuration: &Configuration, context: &NodeContext, chann
     }
     channel.send_message(&WorkerMessage::Prepared, &[])?;
 
-    let (SupervisorMessage::Start { features, predecessor, device_number }, mut descriptors) =
+    let (SupervisorMessage::Start { features, predecessor, device_number }, descriptors) =
         channel.receive_message().await?
     else {
         bail!("the supervisor's second message is not Start");
     };
-    let backing = descriptors.split_off(descriptors.len().min(4)).try_into().ok();
     let [requests, notifications, sender, receiver] = take_descriptors(descriptors)?;
     let store = Store::recover(memory)?;
     context.runtime.spawn(send_heartbeats(context.runtime.clone(), client.clone(), store.clone()));
@@ -84,13 +83,7 @@ async fn serve_mount(configuration: &Configuration, context: &NodeContext, chann
         (&mount.get_mount_point(), &options),
         (
             &features,
-            Devices {
-                backing,
-                requests,
-                notifications,
-                directory_sockets: [sender, receiver],
-                device_number,
-            },
+            Devices { requests, notifications, directory_sockets: [sender, receiver], device_number },
         ),
         store,
         predecessor,

@@ -1,0 +1,133 @@
+//! Decides whether a page read may end the file.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use super::{CacheState, LOCK_TIMEOUT, ReplyKind};
+
+/// A size change that has its reply. Its caller drops the changed pages, and waits for those that are locked.
+#[derive(Clone, Copy)]
+pub(super) struct AnsweredSizeChange {
+    reply_time: Instant,
+    /// When the kernel first discarded a refresh, which made the mount request the inode lock.
+    refusal_time: Option<Instant>,
+}
+
+impl AnsweredSizeChange {
+    pub(super) fn record_refusal(&mut self, now: Instant) {
+        self.refusal_time.get_or_insert(now);
+    }
+}
+
+impl CacheState {
+    pub(super) fn record_answered_size_change(&mut self, reply_time: Instant) {
+        self.answered_size_change = Some(AnsweredSizeChange { reply_time, refusal_time: None });
+    }
+
+    pub(crate) fn record_pages(&mut self) {
+        self.users.has_pages = true;
+    }
+
+    pub(crate) fn begin_page_read(&mut self, now: Instant) {
+        self.record_pages();
+        self.page_read_times.push(now);
+        self.page_read_count += 1;
+    }
+
+    /// Returns the number of page reads so far, if their pages serialize concurrent writers and no read is running.
+    pub(crate) fn find_idle_page_read_count(&self) -> Option<u64> {
+        (self.has_pages() && self.users.has_concurrent_writers && self.page_read_times.is_empty())
+            .then_some(self.page_read_count)
+    }
+
+    /// Records that the kernel had no page at some time after `read_count` page reads.
+    pub(crate) fn record_empty_cache(&mut self, read_count: u64) {
+        self.users.has_pages &= self.page_read_count != read_count;
+    }
+
+    pub(crate) fn end_page_read(&mut self, start_time: Instant) {
+        self.page_read_times.extract_if(.., |time| *time == start_time).next();
+    }
+
+    pub(crate) fn may_be_too_large(&self) -> bool {
+        self.may_be_inflated() || self.has_deferred_size()
+    }
+
+    /// Returns the largest size that the kernel may have or get from a recorded reply. The file has had that size.
+    pub(crate) fn get_max_size(&self) -> Option<u64> {
+        (!self.may_be_too_large()).then_some(self.size.max)
+    }
+
+    /// Returns the size that the kernel may yet get from an extension, although a refresh has not waited for it.
+    pub(crate) fn get_overtaken_extension_end(&self) -> u64 {
+        self.unapplied_reply.filter(|reply| reply.is_overtaken).map_or(0, |reply| reply.end)
+    }
+
+    /// Precedes the record of a reply that raises the size to `end`, and returns the range to drop after it. If another
+    /// mount's truncate has overtaken the change, the zeros in the last page would become content.
+    pub(crate) fn find_exposed_range(&self, end: u64) -> Option<Range<u64>> {
+        (self.has_pages() && self.size.min < end).then_some(self.size.min..end)
+    }
+
+    /// A result of [`Self::stays_within_file`] is valid until this count changes.
+    pub(crate) fn get_excess_count(&self) -> u64 {
+        self.excess_count
+    }
+
+    /// Returns whether a kernel that had `cached_size` shows no size that an acknowledged change has cut, now or
+    /// after the replies in flight. `file_size` is from a later query.
+    pub(crate) fn stays_within_file(&self, cached_size: u64, file_size: u64) -> bool {
+        !self.is_inflated
+            && match self.unapplied_reply.map(|reply| reply.kind) {
+                // No update waits for an earlier worker's reply either. Its caller may be waiting for this page.
+                None | Some(ReplyKind::Seek | ReplyKind::Unknown) => cached_size <= file_size,
+                Some(ReplyKind::Forced { .. }) => {
+                    self.find_forced_size().is_some_and(|size| cached_size <= file_size.max(size))
+                }
+                Some(ReplyKind::Extension) => !self.is_size_unknown && cached_size <= file_size,
+            }
+    }
+
+    /// Returns the size in an unapplied forced reply that includes every deferred change.
+    pub(crate) fn find_forced_size(&self) -> Option<u64> {
+        match self.unapplied_reply?.kind {
+            ReplyKind::Forced { size, version } if version >= self.deferred_version => Some(size),
+            _ => None,
+        }
+    }
+
+    /// Precedes [`Self::record_forced_reply`].
+    pub(crate) fn record_size_before_forced_reply(&mut self, cached_size: Option<u64>) {
+        self.size_before_forced_reply = cached_size;
+    }
+
+    /// Returns the kernel's old size, if a forced reply raises it and its call may not have returned.
+    pub(crate) fn find_forced_growth_offset(&self) -> Option<u64> {
+        let ReplyKind::Forced { size, .. } = self.unapplied_reply?.kind else { return None };
+        self.size_before_forced_reply.or(self.get_min_size()).filter(|old_size| *old_size < size)
+    }
+
+    /// Makes the mount take the inode lock, which proves that the calls with a reply have returned.
+    pub(crate) fn request_inode_lock(&mut self) {
+        self.needs_lock = true;
+    }
+
+    /// Returns whether the kernel has `size` already, so that a reply with it touches no page.
+    pub(crate) fn has_applied_size(&self, size: u64) -> bool {
+        self.has_size(size) && self.unapplied_reply.is_none()
+    }
+
+    /// Returns since when the kernel has refused a lower size, if a size change that has its reply may be the cause.
+    pub(crate) fn find_blocking_size_change(&self) -> Option<Instant> {
+        self.answered_size_change?.refusal_time
+    }
+
+    /// Such a size change would keep an inflated size in the kernel for as long as the page read waits for the true one.
+    pub(super) fn may_size_change_wait_for_page(&self, now: Instant) -> bool {
+        let start_time = self.page_read_times.iter().copied().fold(now, Instant::min);
+        self.has_pages()
+            && self.answered_size_change.is_some_and(|change| {
+                change.refusal_time.is_some() || start_time < change.reply_time + LOCK_TIMEOUT
+            })
+    }
+}

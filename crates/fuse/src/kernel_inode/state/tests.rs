@@ -1,0 +1,436 @@
+use stripefs_client::FileId;
+use stripefs_handover::{SharedMemory, Store};
+
+use super::steps::{LEASE_BACKOFF_DURATION, MAX_SLOW_QUERY_DURATION};
+use super::*;
+
+const PERMISSIONS: Permissions = Permissions { mode: 0o644, uid: 1, gid: 1, link_count: 1 };
+const WRITER: Writer = Writer::Thread(1);
+
+/// Runs the steps against a kernel that applies them all.
+struct Driver {
+    state: CacheState,
+    now: Instant,
+    file_size: u64,
+    query_duration: Duration,
+}
+
+impl Driver {
+    fn new(state: CacheState, file_size: u64) -> Self {
+        Self { state, now: Instant::now(), file_size, query_duration: Duration::ZERO }
+    }
+
+    fn open(usage: HandleUse, file_size: u64) -> Self {
+        let state = CacheState::new(Some(Bounds::new(file_size)), Some(PERMISSIONS));
+        let mut driver = Self::new(state, file_size);
+        driver.state.add_handle(usage, WRITER);
+        assert_eq!(driver.run_steps(), [Step::Query]);
+        driver
+    }
+
+    fn open_inflated() -> Self {
+        let mut driver = Self::open(HandleUse::Write, 4);
+        driver.state.add_handle(HandleUse::Write, Writer::Thread(2));
+        assert_eq!(driver.run_steps(), [Step::Inflate]);
+        driver
+    }
+
+    /// Returns the steps before the first wait.
+    fn run_steps(&mut self) -> Vec<Step> {
+        let (mut steps, size) = (Vec::new(), self.file_size);
+        while let Some(step) = self.state.begin_step(self.now) {
+            match step {
+                Step::Query => {
+                    self.state.record_lease(self.now);
+                    self.now += self.query_duration;
+                    self.state.record_query(size, self.now)
+                }
+                Step::Raise { size, .. } => self.state.record_raise(size, self.now),
+                Step::Refresh => {
+                    assert!(self.state.record_refresh((size, PERMISSIONS), (size, true), self.now))
+                }
+                Step::Inflate => self.state.record_inflation(true),
+                Step::Wait(_) => break,
+            }
+            steps.push(step);
+        }
+        steps
+    }
+
+    fn change_remotely(&mut self, file_size: u64) -> Version {
+        self.file_size = file_size;
+        self.state.record_recall(false)
+    }
+
+    /// Returns the steps that run while the mount holds the inode lock, which the state must have asked for.
+    fn pass_inode_lock(&mut self) -> Vec<Step> {
+        assert!(self.state.take_lock_request());
+        self.state.add_lock_holder(LockHolder::Other);
+        let steps = self.run_steps();
+        self.state.remove_lock_holder(LockHolder::Other, self.now);
+        steps
+    }
+
+    /// Raises the size after the wait for the inode lock has timed out.
+    fn raise_without_lock(&mut self, file_size: u64) -> Version {
+        let version = self.change_remotely(file_size);
+        assert_eq!(self.run_steps(), [Step::Query]);
+        self.now += LOCK_TIMEOUT;
+        assert!(matches!(self.run_steps()[..], [Step::Raise { .. }]));
+        version
+    }
+
+    fn reply_to_truncate(&mut self, size: u64) {
+        self.file_size = size;
+        self.state.freeze();
+        self.state.record_forced_reply((size, PERMISSIONS), self.state.get_version(), Some(WRITER), self.now);
+        self.state.remove_lock_holder(LockHolder::Truncate, self.now);
+    }
+
+    fn find_position(&mut self, offset: u64) -> WritePosition {
+        self.state.begin_write(WRITER, offset..offset + 1).1
+    }
+}
+
+#[test]
+fn recall_is_acknowledged_only_when_the_kernel_has_the_size() {
+    let mut driver = Driver::open(HandleUse::Read, 4);
+    for (size, step) in [(8, Step::Raise { old_size: 4, size: 8 }), (2, Step::Refresh)] {
+        let version = driver.change_remotely(size);
+        assert!(!driver.state.is_acknowledged(version));
+        assert_eq!(driver.run_steps(), [Step::Query, step]);
+        assert!(driver.state.is_applied(version) && driver.state.has_size(size));
+    }
+}
+
+#[test]
+fn open_refreshes_a_size_that_is_unknown() {
+    let mut driver = Driver::new(CacheState::new(None, None), 4);
+    driver.state.add_handle(HandleUse::Read, WRITER);
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+}
+
+#[test]
+fn reply_waits_for_a_change_that_it_reveals() {
+    let mut driver = Driver::open(HandleUse::Read, 4);
+    assert_eq!(driver.state.prepare_reply(4, PERMISSIONS), ReplyCondition::None);
+    assert_eq!([4, 5].map(|end| driver.state.prepare_read_reply(end).is_some()), [false, true]);
+    assert!(matches!(driver.state.prepare_reply(8, PERMISSIONS), ReplyCondition::Update(_)));
+    let condition = driver.state.prepare_reply(4, Permissions { mode: 0o600, ..PERMISSIONS });
+    assert!(matches!(condition, ReplyCondition::Update(_)));
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+}
+
+#[test]
+fn previous_size_is_an_append_offset_until_the_inode_lock_is_passed() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    let version = driver.raise_without_lock(8);
+    assert!(driver.state.may_be_kernel_size(4) && !driver.state.is_acknowledged(version));
+    driver.pass_inode_lock();
+    assert!(driver.state.is_acknowledged(version));
+    let positions = [4, 8, 9].map(|offset| driver.find_position(offset));
+    assert_eq!(positions, [WritePosition::Inside, WritePosition::AtEnd, WritePosition::PastEnd]);
+}
+
+#[test]
+fn update_waits_for_a_forced_reply_and_is_repeated_if_it_could_not() {
+    for is_late in [false, true] {
+        let mut driver = Driver::open(HandleUse::Read, 4);
+        driver.state.add_lock_holder(LockHolder::Truncate);
+        driver.reply_to_truncate(0);
+        let version = driver.change_remotely(8);
+        assert_eq!(driver.run_steps(), []);
+        if is_late {
+            driver.now += LOCK_TIMEOUT;
+            driver.run_steps();
+            assert!(driver.state.is_acknowledged(version));
+        }
+        assert_eq!(driver.pass_inode_lock()[..2], [Step::Query, Step::Raise { old_size: 0, size: 8 }]);
+    }
+}
+
+#[test]
+fn extending_truncate_keeps_its_old_size_until_it_has_returned() {
+    let mut driver = Driver::open(HandleUse::Read, 4);
+    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.state.record_size_before_forced_reply(Some(4));
+    driver.reply_to_truncate(8);
+    driver.change_remotely(8);
+    driver.now += LOCK_TIMEOUT;
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Raise { old_size: 4, size: 8 }]);
+    assert_eq!(driver.state.find_forced_growth_offset(), Some(4));
+    driver.pass_inode_lock();
+    assert_eq!(driver.state.find_forced_growth_offset(), None);
+}
+
+#[test]
+fn concurrent_truncates_delay_stat_and_not_each_other() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    driver.state.add_lock_holder(LockHolder::Truncate);
+    let version = driver.change_remotely(2);
+    assert_eq!(driver.run_steps(), [Step::Query]);
+    assert!(driver.state.is_acknowledged(version) && driver.state.has_deferred_size());
+    driver.reply_to_truncate(1);
+    assert!(!driver.state.is_applied(version));
+    driver.state.add_lock_holder(LockHolder::Truncate);
+    assert!(driver.state.is_applied(version) && driver.state.has_size(1));
+}
+
+#[test]
+fn write_that_overlaps_a_remote_truncate_is_followed_by_an_update() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    driver.state.add_handle(HandleUse::Append, WRITER);
+    let (id, _) = driver.state.begin_write(WRITER, 10..20);
+    driver.state.record_positional_write(id);
+    driver.change_remotely(4);
+    driver.run_steps();
+    driver.state.record_stored_write(id, 20, driver.now);
+    driver.state.end_write(id, false);
+    assert_eq!(driver.run_steps(), [Step::Query]);
+    assert_eq!(driver.pass_inode_lock(), [Step::Refresh]);
+    assert!(driver.state.has_size(4));
+}
+
+#[test]
+fn recall_during_a_positional_write_inflates() {
+    for (is_positional, expected) in [(true, Step::Inflate), (false, Step::Query)] {
+        let mut driver = Driver::open(HandleUse::Write, 4);
+        let (id, _) = driver.state.begin_write(WRITER, 4..8);
+        if is_positional {
+            driver.state.record_positional_write(id);
+        }
+        let version = driver.change_remotely(12);
+        assert_eq!(driver.run_steps()[0], expected);
+        assert!(driver.state.is_acknowledged(version));
+    }
+}
+
+#[test]
+fn lost_lease_inflates_the_size_for_readers_until_the_next_update() {
+    let mut driver = Driver::open(HandleUse::Read, 4);
+    assert!(driver.state.begin_unleased_period(false, driver.now));
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+    driver.state.add_handle(HandleUse::Append, WRITER);
+    driver.state.add_lock_holder(LockHolder::Other);
+    assert!(driver.state.begin_unleased_period(false, driver.now));
+}
+
+#[test]
+fn every_user_of_the_size_ends_an_inflation() {
+    let events: [fn(&mut CacheState); 4] = [
+        |state| state.add_handle(HandleUse::Append, WRITER),
+        |state| state.begin_page_read(Instant::now()),
+        |state| state.add_lock_holder(LockHolder::SizeUser),
+        |state| state.begin_probe(),
+    ];
+    for event in events {
+        let mut driver = Driver::open_inflated();
+        assert_eq!(driver.state.prepare_reply(9, PERMISSIONS), ReplyCondition::Displace);
+        event(&mut driver.state);
+        assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+        assert!(driver.state.has_size(4));
+    }
+}
+
+#[test]
+fn inflation_resumes_only_after_a_seek_has_returned() {
+    let mut driver = Driver::open_inflated();
+    driver.state.add_lock_holder(LockHolder::SizeUser);
+    driver.run_steps();
+    driver.state.record_seek_reply(WRITER, driver.now);
+    driver.state.remove_lock_holder(LockHolder::SizeUser, driver.now);
+    driver.now += 10 * LOCK_TIMEOUT;
+    assert_eq!(driver.run_steps(), []);
+    assert_eq!(driver.pass_inode_lock(), [Step::Inflate]);
+}
+
+#[test]
+fn inflation_resumes_after_a_probe_that_no_size_change_follows() {
+    let mut driver = Driver::open_inflated();
+    driver.state.begin_probe();
+    driver.now += 2 * PROBE_TIMEOUT;
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+    driver.state.end_probe(driver.now);
+    assert_eq!(driver.run_steps(), []);
+    driver.now += PROBE_TIMEOUT;
+    assert_eq!(driver.run_steps().last(), Some(&Step::Inflate));
+}
+
+#[test]
+fn next_worker_keeps_the_append_offsets_until_it_passes_the_inode_lock() {
+    let store = Store::recover(SharedMemory::create().unwrap()).unwrap();
+    let mut old_driver = Driver::open(HandleUse::Write, 4);
+    old_driver.state.persist_append_offsets(&store, FileId(2));
+    old_driver.raise_without_lock(6);
+    let (record, _) = old_driver.state.append_record.take().unwrap();
+
+    let mut driver = Driver::new(CacheState::new(None, None), 8);
+    let value = record.read();
+    driver.state.restore_append_offsets(record, value);
+    driver.state.forget_kernel_state(driver.now);
+    driver.state.add_handle(HandleUse::Write, WRITER);
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+    assert_eq!([3, 4, 6, 8].map(|size| driver.state.may_be_kernel_size(size)), [false, true, true, true]);
+    // The kernel may have applied a reply of the previous worker after that refresh.
+    assert_eq!(driver.pass_inode_lock(), [Step::Query, Step::Refresh]);
+    assert_eq!([4, 6, 8].map(|size| driver.state.may_be_kernel_size(size)), [false, false, true]);
+}
+
+#[test]
+fn page_read_of_a_new_worker_waits_only_for_a_size_that_is_too_large() {
+    let mut state = CacheState::new(None, None);
+    state.forget_kernel_state(Instant::now());
+    assert_eq!([4, 8, 9].map(|cached_size| state.stays_within_file(cached_size, 8)), [true, true, false]);
+}
+
+#[test]
+fn size_rises_under_the_inode_lock_or_makes_the_old_one_ambiguous() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    driver.state.record_unannounced_append();
+    driver.change_remotely(8);
+    assert_eq!(driver.run_steps(), [Step::Query]);
+    assert_eq!(driver.pass_inode_lock(), [Step::Raise { old_size: 4, size: 8 }]);
+    driver.raise_without_lock(12);
+    assert_eq!([4, 8, 12].map(|offset| driver.state.may_be_overtaken_append(offset)), [false, true, false]);
+}
+
+#[test]
+fn overwrite_retires_no_append_offset_because_it_may_be_asynchronous() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    driver.raise_without_lock(8);
+    let (id, _) = driver.state.begin_write(WRITER, 0..1);
+    driver.state.end_write(id, false);
+    assert_eq!(driver.find_position(4), WritePosition::AtEnd);
+}
+
+#[test]
+fn append_that_waits_for_an_update_replaces_the_inode_lock() {
+    for is_partial in [false, true] {
+        let mut driver = Driver::open(HandleUse::Append, 4);
+        let (id, _) = driver.state.begin_write(WRITER, 4..6);
+        driver.state.record_append(id, is_partial);
+        driver.file_size = 20;
+        let version = driver.state.record_stored_write(id, 20, driver.now).unwrap();
+        driver.run_steps();
+        assert!(driver.state.is_applied(version));
+        driver.state.end_write(id, false);
+        // The third request of a long asynchronous append can follow the reply to its first.
+        assert_eq!([driver.state.may_be_kernel_size(8), driver.state.take_lock_request()], [is_partial; 2]);
+    }
+}
+
+#[test]
+fn lost_lease_inflates_no_size_while_a_truncate_may_wait_for_a_page_read() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    let start_time = driver.now;
+    driver.state.begin_page_read(start_time);
+    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.reply_to_truncate(2);
+    driver.now += PROBE_TIMEOUT;
+    assert!(!driver.state.begin_unleased_period(true, driver.now));
+    driver.state.end_page_read(start_time);
+    driver.state.begin_page_read(driver.now);
+    assert!(driver.state.begin_unleased_period(true, driver.now));
+}
+
+#[test]
+fn page_read_ignores_a_deferred_size_that_is_within_the_file() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.change_remotely(2);
+    driver.run_steps();
+    assert!(driver.state.may_be_too_large() && driver.state.find_blocking_size_change().is_none());
+    assert!(driver.state.stays_within_file(4, 8) && !driver.state.stays_within_file(4, 2));
+    let excess_count = driver.state.get_excess_count();
+    driver.change_remotely(1);
+    driver.run_steps();
+    assert_ne!(driver.state.get_excess_count(), excess_count);
+}
+
+#[test]
+fn open_beside_many_remote_writers_takes_no_lease_and_inflates_after_its_creation() {
+    let state = CacheState::new(Some(Bounds::new(0)), Some(PERMISSIONS));
+    let mut driver = Driver::new(state, 0);
+    driver.state.record_creation(0);
+    driver.state.add_handle(HandleUse::Write, WRITER);
+    driver.state.record_remote_writers(driver.now);
+    assert_eq!(driver.run_steps(), []);
+    driver.state.record_applied_creation();
+    assert_eq!(driver.run_steps(), [Step::Inflate]);
+    assert!(driver.state.is_applied(driver.state.get_version()));
+}
+
+#[test]
+fn forced_reply_does_not_replace_the_query_that_restores_a_lost_lease() {
+    let mut driver = Driver::open(HandleUse::Append, 4);
+    let version = driver.state.record_recall(true);
+    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.reply_to_truncate(2);
+    driver.state.record_request(1);
+    assert!(!driver.state.is_applied(version));
+    assert_eq!(driver.run_steps(), [Step::Query]);
+    assert!(driver.state.has_lease());
+}
+
+#[test]
+fn lost_lease_inflates_the_size_of_an_appended_file_only_if_it_is_readable() {
+    let mut driver = Driver::open(HandleUse::Append, 4);
+    assert!(!driver.state.begin_unleased_period(false, driver.now));
+    assert!(driver.state.begin_unleased_period(true, driver.now));
+}
+
+#[test]
+fn consecutive_slow_queries_suspend_the_lease() {
+    let mut driver = Driver::open(HandleUse::Read, 4);
+    let slow_duration = 10 * MAX_SLOW_QUERY_DURATION;
+    for (size, duration) in (5..).zip([slow_duration, Duration::ZERO, slow_duration, slow_duration]) {
+        assert!(driver.state.has_lease() && !driver.state.may_be_inflated());
+        driver.query_duration = duration;
+        let version = driver.change_remotely(size);
+        driver.run_steps();
+        assert!(driver.state.is_acknowledged(version));
+    }
+    assert!(!driver.state.has_lease() && driver.state.may_be_inflated());
+    (driver.now, driver.query_duration) = (driver.now + LEASE_BACKOFF_DURATION, Duration::ZERO);
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+    assert!(driver.state.has_lease() && driver.state.has_size(8));
+}
+
+#[test]
+fn earlier_forced_reply_does_not_hide_the_inflation_of_a_lost_lease() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.reply_to_truncate(2);
+    assert!(driver.state.begin_unleased_period(true, driver.now));
+    driver.state.record_request(1);
+    assert!(driver.state.may_be_inflated());
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+}
+
+#[test]
+fn extension_that_a_refresh_has_overtaken_still_bounds_the_size() {
+    let mut driver = Driver::open(HandleUse::Append, 4);
+    driver.state.record_pages();
+    assert_eq!(driver.state.find_exposed_range(8), Some(4..8));
+    driver.state.record_allocation(8, driver.state.get_version(), driver.now);
+    driver.change_remotely(2);
+    driver.run_steps();
+    driver.now += LOCK_TIMEOUT;
+    assert_eq!(driver.run_steps(), [Step::Refresh]);
+    assert_eq!((driver.state.get_max_size(), driver.state.get_overtaken_extension_end()), (Some(2), 8));
+    driver.state.add_lock_holder(LockHolder::Other);
+    assert_eq!((driver.state.get_max_size(), driver.state.get_overtaken_extension_end()), (Some(8), 0));
+}
+
+#[test]
+fn page_read_waits_for_the_raise_after_a_lost_lease() {
+    let mut driver = Driver::open(HandleUse::Append, 4);
+    driver.state.record_recall(true);
+    assert!(driver.state.may_lack_extension(8) && !driver.state.may_lack_extension(4));
+    assert_eq!(driver.state.begin_step(driver.now), Some(Step::Query));
+    driver.state.record_query(8, driver.now);
+    driver.state.record_cached_size(4);
+    assert!(driver.state.may_lack_extension(8));
+    driver.state.record_cached_size(8);
+    assert!(!driver.state.may_lack_extension(12));
+}

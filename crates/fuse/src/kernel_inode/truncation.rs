@@ -1,0 +1,70 @@
+//! Keeps the size from rising until the kernel has truncated its pages after a refresh.
+//!
+//! `fuse_change_attributes` sets the size, waits for the lock of the last page, and then zeroes that page after the size
+//! that it has set. The read that held the lock may have filled those bytes with a later write. So the page is dropped
+//! once the call returns, and only then may the size include them.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rustix::fs::Statx;
+
+use super::KernelInode;
+use super::connection::OwnCall;
+use super::last_page::LastPage;
+use super::state::{CacheState, LOCK_TIMEOUT, PARK_TIMEOUT};
+
+static NEXT_CALL_ID: AtomicU64 = AtomicU64::new(1);
+
+impl KernelInode {
+    /// Starts one call of a refresh, which continues if the result is dropped.
+    pub(super) fn start_refresh_call(
+        self: &Arc<Self>,
+        call: OwnCall,
+        last_page: Option<Arc<LastPage>>,
+    ) -> impl Future<Output = io::Result<Statx>> + use<> {
+        let (inode, id) = (self.clone(), NEXT_CALL_ID.fetch_add(1, Ordering::Relaxed));
+        self.pages.lock().refresh_call_count += 1;
+        let task = tokio::spawn(async move {
+            let status = inode.context.connection.query_cached_status(OwnCall { id, ..call }).await;
+            drop(last_page);
+            inode.pages.lock().refresh_call_count -= 1;
+            let size = inode.state.lock().find_truncation(id);
+            if let Some(size) = size {
+                inode.invalidate_pages(size..u64::MAX).await;
+                inode.change_state(|state| state.end_truncation(id));
+            }
+            status
+        });
+        async move { task.await? }
+    }
+
+    /// Returns whether no call can zero a byte before `end`. Such a call can wait for a parked read that waits for
+    /// the update, so a step's wait is bounded.
+    pub(super) async fn wait_for_truncations(&self, end: u64) -> bool {
+        let is_ready = |state: &CacheState| !state.has_truncation_before(end);
+        tokio::time::timeout(LOCK_TIMEOUT, self.wait_until(is_ready)).await.is_ok()
+    }
+
+    /// Runs `change` once no call can zero a byte before `end`.
+    pub(super) async fn run_after_truncations<T>(
+        self: &Arc<Self>,
+        end: u64,
+        change: impl Fn(&mut CacheState) -> T,
+    ) -> T {
+        let mut is_deadlocked = false;
+        loop {
+            let is_ready = |state: &CacheState| is_deadlocked || !state.has_truncation_before(end);
+            if let Some(result) = self.change_state(|state| is_ready(state).then(|| change(state))) {
+                return result;
+            }
+            // A parked read waits for a size change without a timeout, and that change may be waiting for this call.
+            // Boxed to keep the future of a write small.
+            is_deadlocked =
+                Box::pin(tokio::time::timeout(4 * PARK_TIMEOUT, self.wait_until(is_ready))).await.is_err()
+                    && self.state.lock().has_size_change()
+                    && self.pages.lock().has_parked_reads();
+        }
+    }
+}
