@@ -31,7 +31,7 @@ Only the last was built.
 - I assumed that a client's first renewal precedes its first write. The simulator's new check failed in 2 of 100 seeds with `--fault clock-step`: the renewal needs its own
   connection, so the write had the local wall time. A write now waits for that renewal, until 1 s after the session's start.
 - Two more of those seeds failed because the step fell into the check of an idle migration, which now starts 5 s later.
-- The check itself at first left out the duration of an election, and took a due step for a wrong one.
+- The check itself at first left out the duration of an election, and took a due step for a wrong one. It also forgot a step at the next `chmod`, which keeps the modification time.
 
 ## Tests
 

@@ -76,6 +76,8 @@ impl TimeCheck<'_> {
         let mut handles: [Option<File>; 2] = Default::default();
         let mut old = observer.get_attributes(self.file).await?;
         let mut may_step_back = old.change_time > self.get_leader_time() + MONOTONIC_OFFSET;
+        // A `chmod` keeps a modification time from before a step.
+        let mut has_step_since_write = false;
         for _ in 0..CHANGE_COUNT {
             let last_time = self.get_leader_time().max(old.change_time.max(old.modification_time));
             let start_time = cluster.executor.get_time();
@@ -108,7 +110,9 @@ impl TimeCheck<'_> {
             let max_time = (delay == STEP_DURATION).then(|| self.get_leader_time() + MAX_OFFSET);
             let bounds = Bounds { may_step_back, max_time };
             let mut result = check_time("change time", old.change_time, new.change_time, bounds);
+            has_step_since_write |= may_step_back;
             if is_write {
+                let bounds = Bounds { may_step_back: std::mem::take(&mut has_step_since_write), max_time };
                 result = result.and(check_time(
                     "modification time",
                     old.modification_time,
