@@ -36,8 +36,15 @@ The first version was still wrong in 2 to 4 of 320 rounds beside a second `sendf
 | The test kernel seems to wait for the old last page before a write raises the size. The refresh overtook that reply after 0.1 s, and released the read. | A trace |
 | That reply was applied during the read's fetch, so neither check saw it | Reading |
 
-With the first three, 1 of 1,280 rounds was wrong, with four 1 of 3,520, and with all five none of 9,600. The reproducer had no difference in 390 rounds.
+With the first three, 1 of 1,280 rounds was wrong, with four 1 of 3,840, and with all five none of 9,600. The reproducer had no difference in 390 rounds.
 
-**What remains.** By the source, if a page fault has filled the last page during such a cycle, a `sendfile` before the next refresh can copy its zeros.
+**Stalls.** With loops of appends, `fallocate`, stores and `sendfile` beside remote truncates, calls then took up to 7.4 s, against 1.8 s for a release build of 0.4.0. Each read
+of the last page waited its own 0.5 s for a `fallocate` that waited for that page. Such reads now end as soon as a refresh has overtaken the extension, and the longest call took 2.1 s in two runs.
 
-**Test.** `page_reads::sendfile_returns_no_zeros_after_a_truncate_has_overtaken_an_extension`, `page_reads::sendfile_returns_no_zeros_beside_appends_and_remote_truncates`.
+**What remains (open).** While an append and the truncate are both running, 9 of about 2,900 copies still had zeros, against 2,649 of about 11,000 on 0.4.0 (`sendfile_beside_appends_and_truncates_returns_zeros`).
+A trace showed that `prepare_write_reply` raised the size before the last page was dropped. Dropping it first did not end the zeros. By the source, a parked read is also
+answered once the kernel's size is within the file, although a raise may be on its way.
+
+By the source, if a page fault has filled the last page during such a cycle, a `sendfile` before the next refresh can copy its zeros.
+
+**Test.** `page_reads::sendfile_returns_no_zeros_after_a_truncate_has_overtaken_an_extension`, `page_reads::sendfile_returns_no_zeros_during_a_remote_truncate`.

@@ -104,6 +104,14 @@ impl KernelInode {
         }
     }
 
+    /// Drops the result of [`CacheState::find_exposed_range`] for a direct write.
+    pub(super) async fn invalidate_exposed_pages(self: &Arc<Self>, range: Option<Range<u64>>) {
+        if let Some(range) = range {
+            // Boxed to keep the future of a write small.
+            Box::pin(self.invalidate_written_pages(range)).await;
+        }
+    }
+
     /// Writes back and drops the cached pages of `range`.
     pub(crate) async fn invalidate_pages(&self, range: Range<u64>) {
         self.invalidate_ranges(std::slice::from_ref(&range)).await;

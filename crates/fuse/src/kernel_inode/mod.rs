@@ -493,17 +493,18 @@ impl PendingWrite<'_> {
         inode.run_unless_queue_is_full(inode.prepare_extension(range.end)).await;
         if let Some(size) =
             inode.run_after_truncations(range.end, |state| state.prepare_write_reply(id)).await
-            && let Err(error) = inode.send_size(size).await
         {
-            tracing::warn!(file = %inode.file, size, "cannot raise the kernel's size: {error}");
+            let exposed_range = inode.state.lock().find_exposed_range(size);
+            inode.invalidate_exposed_pages(exposed_range).await;
+            if let Err(error) = inode.send_size(size).await {
+                tracing::warn!(file = %inode.file, size, "cannot raise the kernel's size: {error}");
+            }
         }
         self.is_stored = true;
         let (exposed_range, version) = inode.change_state(|state| {
             (state.find_exposed_range(self.end), state.record_stored_write(id, range.end, Instant::now()))
         });
-        if let Some(exposed_range) = exposed_range {
-            inode.invalidate_written_pages(exposed_range).await;
-        }
+        inode.invalidate_exposed_pages(exposed_range).await;
         if let Some(version) = version {
             // The data is stored, and the update is repeated.
             _ = inode.wait_for_version(version).await;

@@ -31,6 +31,11 @@ impl KernelInode {
         let _parked_range = self.park_range(range.clone());
         let (start_time, mut delay) = (Instant::now(), FIRST_POLL_DELAY);
         loop {
+            // Linux 7.3 waits for the last page before it applies an extension, and refuses each refresh meanwhile.
+            let extension_end = self.state.lock().get_overtaken_extension_end();
+            if is_short && range.start + (data_length as u64) < extension_end {
+                return check_short_read(caller, range, data_length).await.map(|()| None);
+            }
             let is_current = |state: &CacheState| !state.may_be_too_large();
             if let Ok(result) = timeout(delay, self.wait_until(is_current)).await {
                 return result.map(|()| None);

@@ -220,7 +220,7 @@ fn sendfile_returns_no_zeros_after_a_truncate_has_overtaken_an_extension() {
 }
 
 #[test]
-fn sendfile_returns_no_zeros_beside_appends_and_remote_truncates() {
+fn sendfile_returns_no_zeros_during_a_remote_truncate() {
     let directory = SharedDirectory::create();
     let remote = create_file(&directory.get_path(1, "file"));
     let file = open_with_flags(&directory.get_path(0, "file"), libc::O_RDONLY);
