@@ -32,6 +32,8 @@ Only the last was built.
   connection, so the write had the local wall time. A write now waits for that renewal, until 1 s after the session's start.
 - Two more of those seeds failed because the step fell into the check of an idle migration, which now starts 5 s later.
 - The check itself at first left out the duration of an election, and took a due step for a wrong one. It also forgot a step at the next `chmod`, which keeps the modification time.
+- The first record came up to 10 s after the finalization. An independent tester (a model) killed the leader in that time, and times went back by 3.8 s. The record now follows at once
+  (`the_clock_continues_across_a_leader_change_just_after_the_finalization`).
 
 ## Tests
 
@@ -49,3 +51,7 @@ By the source, times of different clients can still be out of order:
 - while a mount's new worker has had no renewal, and uses its wall clock.
 
 A write also stays hidden if one of the file's objects is unreachable from a step back until the clock has caught up.
+
+That tester also restarted all replicas with wall clocks that were 8 s behind. Times went back by 2 s, the age of the record, and some writes kept the change time. In a rolling restart,
+a replica that was 5 s behind led just after its start, and times went back by 4.9 s (`times_advance_after_a_restart_of_a_leader_whose_clock_is_behind`). Adding the 10 s of that interval after each restart
+was not built: with a correct clock, it would put times into the future for half an hour.

@@ -110,6 +110,11 @@ impl FileSystem {
         self.directory_entries.lock().has_unknown_entries = true;
     }
 
+    pub(super) fn may_have_directory_entries(&self) -> bool {
+        let state = self.directory_entries.lock();
+        state.has_unknown_entries || !state.entries.is_empty()
+    }
+
     /// The kernel also forgets a single reply that contradicts a cached entry, and then keeps the inode.
     pub(crate) fn forget_directory(&self, directory: FileId, lookup_count: u64) {
         let mut state = self.directory_entries.lock();

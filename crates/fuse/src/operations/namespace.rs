@@ -68,7 +68,9 @@ impl FileSystem {
                  with -o allow_uninspectable"
             );
         }
-        Err(Errno::EPERM)
+        // After other errors, `fuse_dentry_revalidate` drops the entry that the admitted processes use. That detaches
+        // the mounts below it, and makes `getcwd` fail.
+        Err(if self.may_have_directory_entries() { Errno::ENOMEM } else { Errno::EPERM })
     }
 
     pub(crate) async fn set_attributes(

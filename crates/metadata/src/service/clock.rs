@@ -133,17 +133,18 @@ impl Leader {
         }
     }
 
-    /// Commits the clock periodically, and after each step in either direction.
+    /// From the finalization of version 5 on, commits the clock periodically, and after each step in either direction.
     async fn record_clock(&self) {
         self.runtime.sleep(POLL_INTERVAL).await;
+        while !self.controller.get_cluster_version().is_current() {
+            self.runtime.sleep(POLL_INTERVAL).await;
+        }
         loop {
             let commit_record = || async {
                 let (time, boot_time) = (self.clock.get_time(), self.runtime.get_boot_time());
                 let has_pending_resets = *self.clock.pending_step_count.borrow() > 0;
-                if self.controller.get_cluster_version().is_current() {
-                    let record = ClockRecord { time, has_pending_resets };
-                    self.commit_change::<()>(Change::RecordClock(record)).await?;
-                }
+                let record = ClockRecord { time, has_pending_resets };
+                self.commit_change::<()>(Change::RecordClock(record)).await?;
                 Ok((Reading { time, boot_time }, has_pending_resets))
             };
             let (recorded, has_pending_resets) =

@@ -7,6 +7,9 @@ use std::thread;
 
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
+use stripefs_local::{NodeKind, NodeName};
+use stripefs_node::configuration::Configuration;
+
 use crate::fixture::{EXECUTABLE, expect_success, isolate_descriptors};
 use crate::mappings::{assert_each_page_has, store_to_each_page};
 use crate::support::*;
@@ -55,6 +58,30 @@ fn remount_changes_the_read_only_flag_and_refuses_other_changes() {
         assert_eq!(get_errno(fs::write(&path, "third")), libc::EROFS);
         assert_eq!(fs::read(&path).unwrap(), b"second");
     });
+}
+
+#[test]
+fn remount_changes_only_the_requested_flags() {
+    use rustix::fs::StatVfsMountFlags as Flags;
+    let cluster = start_cluster(1);
+    let mount = ExtraMount::start(&cluster, "suid,dev");
+    let source = cluster.get_node_directory(NodeName { kind: NodeKind::Mount, index: 0 });
+    let mut configuration = Configuration::read(&source).unwrap();
+    configuration.mount.options = vec!["ro".into(), "noexec".into()];
+    configuration.save(&source).unwrap();
+    let remount = |options: &str| {
+        let mut command = build_helper_command("mount.fuse.stripefs");
+        let status = command.arg(&source).arg(mount.get_path()).args(["-o", options]).status().unwrap();
+        let flags = rustix::fs::statvfs(mount.get_path()).unwrap().f_flag;
+        (status.success(), flags & (Flags::RDONLY | Flags::NOSUID | Flags::NODEV | Flags::NOEXEC))
+    };
+    // Without a line in fstab, mount(8) passes the kernel's options with the changes, and never `suid`, `dev` or `exec`.
+    let kernel_options = "remount,noatime,user_id=0,group_id=0,default_permissions,allow_other";
+    assert_eq!(remount(&format!("ro,{kernel_options}")), (true, Flags::RDONLY));
+    assert_eq!(remount(&format!("ro,nodev,{kernel_options}")), (true, Flags::RDONLY | Flags::NODEV));
+    // With a line that lacks `ro`, it adds `rw`.
+    assert_eq!(remount("rw,remount,nosuid"), (false, Flags::RDONLY | Flags::NODEV));
+    assert_eq!(remount("ro,remount"), (true, Flags::RDONLY | Flags::NOSUID | Flags::NODEV | Flags::NOEXEC));
 }
 
 #[test]

@@ -55,6 +55,28 @@ fn admitted_caller_never_overwrites_or_truncates_remote_data() {
     assert_eq!(content, Vec::from_iter(0..200));
 }
 
+/// Some kernels keep the entry after any error. Debian's 6.12 in `tests/kernels/run` does not.
+#[test]
+fn refused_process_detaches_no_submount() {
+    let cluster = start_cluster(1);
+    fs::create_dir_all(cluster.get_path(0, "job/scratch")).unwrap();
+    let mount = ExtraMount::start_in_namespace(&cluster, "rw");
+    let (submount, supervisor_id) = (mount.get_path().join("job/scratch"), mount.find_child_id("stripefs"));
+    let arguments = format!("--target {supervisor_id} --pid mount -t tmpfs none");
+    assert!(
+        std::process::Command::new("nsenter")
+            .args(arguments.split(' '))
+            .arg(&submount)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let errno = get_errno(fs::metadata(mount.get_path().join("job/file")));
+    let mounts = fs::read_to_string("/proc/thread-self/mountinfo").unwrap();
+    assert!(mounts.contains(submount.to_str().unwrap()), "{mounts}");
+    assert_eq!(errno, libc::ENOMEM);
+}
+
 #[test]
 fn high_lock_of_an_admitted_caller_is_literal_or_refused() {
     const OFFSET: i64 = 0x4aaa << 48;

@@ -189,6 +189,34 @@ async fn times_advance_after_a_change_to_a_leader_whose_clock_is_behind() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_clock_continues_across_a_leader_change_just_after_the_finalization() {
+    let options = MetadataOptions { starts_unfinalized: true, ..Default::default() };
+    let cluster = Cluster::start_with(options, |_, _| {}).await;
+    cluster.environment.set_wall_offset(STEP_SECONDS as _);
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    sleep_seconds(2).await;
+    client.get_administration().call(FinalizeUpgrade).await.unwrap();
+    sleep_seconds(1).await;
+    let old = change_mode(&client, FileId::ROOT).await;
+    change_leader(&cluster, STEP_SECONDS - 15).await;
+    assert!(change_mode(&client, FileId::ROOT).await.change_time > old.change_time);
+}
+
+/// Its last assertion shows a known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the change time has not advanced")]
+async fn times_advance_after_a_restart_of_a_leader_whose_clock_is_behind() {
+    let (cluster, client, _file) = write_in_future(false).await;
+    // The last record of the clock is then 6 s old.
+    sleep_seconds(5).await;
+    let old = change_mode(&client, FileId::ROOT).await;
+    cluster.environment.set_wall_offset((STEP_SECONDS - 5) as _);
+    cluster.restart_metadata();
+    let new = change_mode(&client, FileId::ROOT).await;
+    assert!(new.change_time > old.change_time, "the change time has not advanced: from {old:?} to {new:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_clock_returns_to_the_wall_time_after_a_small_step() {
     let (cluster, client, _file) = write_in_future(false).await;
     cluster.environment.set_wall_offset((STEP_SECONDS - 2) as _);

@@ -274,6 +274,16 @@ impl Cluster {
         Ok(link)
     }
 
+    /// Replaces the metadata service by a new process with the default options, which keeps only the committed state.
+    pub fn restart_metadata(&self) {
+        self.consensus.set_leader(None, LeaderChange::default());
+        let store = self.consensus.open_store(0, self.runtime.clone());
+        let link = self.create_link(Role::Server, METADATA_HOST);
+        let metadata = MetadataService::start(self.runtime.clone(), link, store, MetadataOptions::default());
+        self.services.lock().insert(get_address(METADATA_HOST), metadata);
+        self.consensus.set_leader(Some(0), LeaderChange::default());
+    }
+
     /// Replaces the server at `index` by a new process on `disk`, as after a reboot.
     pub async fn restart_server(&mut self, index: usize, disk: Arc<MemoryStore>) {
         self.restart_server_with(index, disk, |_, _| {}).await;

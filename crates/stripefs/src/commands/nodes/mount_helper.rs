@@ -96,6 +96,18 @@ fn start_daemon(mut command: Command, log_path: &Path) -> Result<()> {
 }
 
 impl HelperArguments {
+    /// Returns the options that apply unless a remount names their opposites.
+    fn get_remount_defaults(&self) -> String {
+        // Without a line in fstab, mount(8) passes the kernel's options with the changes, but none of the three below.
+        let has_option = |prefix| self.options.iter().any(|option| option.starts_with(prefix));
+        if KERNEL_OPTION_PREFIXES.into_iter().chain(["noatime"]).all(has_option) {
+            return "exec,suid,dev".into();
+        }
+        // Only a mount that this program has started has its configuration as its source.
+        let configuration = Configuration::load(&self.configuration);
+        configuration.map(|configuration| configuration.mount.options.join(",")).unwrap_or_default()
+    }
+
     fn remount(&self) -> Result<()> {
         let is_mount_option = |option: &&str| {
             *option != "remount"
@@ -112,13 +124,16 @@ impl HelperArguments {
             MountOptions::permits_remount(&fixed_options, &options)?,
             "a remount cannot change the options {fixed_options:?} to {options:?}; unmount and mount again"
         );
-        // Only a mount that this program has started has its configuration as its source.
-        let configured_options =
-            Configuration::load(&self.configuration).map(|configuration| configuration.mount.options);
-        let options: MountOptions =
-            format!("{},{options}", configured_options.unwrap_or_default().join(",")).parse()?;
+        let defaults = self.get_remount_defaults();
+        let flags: MountOptions = format!("{defaults},{options}").parse()?;
+        // mount(8) adds `rw` to every line of fstab without `ro`, so it must not override the configuration.
+        ensure!(
+            flags.is_read_only || !defaults.parse::<MountOptions>()?.is_read_only,
+            "mount.options in {:?} has \"ro\"; remove it there, or add it to the options {options:?}",
+            self.configuration
+        );
         if !self.is_fake {
-            rustix::mount::mount_remount(mount_point, options.get_mount_flags(), "")
+            rustix::mount::mount_remount(mount_point, flags.get_mount_flags(), "")
                 .with_context(|| format!("cannot remount {mount_point:?}"))?;
         }
         Ok(())
