@@ -24,6 +24,7 @@ use stripefs_rpc::{CallError, Lane, RpcError, Transport};
 use stripefs_runtime::Runtime;
 use tokio::sync::{Notify, SetOnce};
 
+use crate::conditions::ConditionTable;
 use crate::reconciler::Mailbox;
 use crate::scheduler::drain_progress::DrainMeter;
 use crate::scheduler::pacer::Pacer;
@@ -75,8 +76,7 @@ pub struct Controller {
     pub(crate) file_busy_targets: Mutex<BTreeMap<FileId, BTreeSet<TargetId>>>,
     pub(crate) slots: TargetSlots,
     pub(crate) pacer: Pacer,
-    /// Why each server's drain last failed to move a replica, and when.
-    pub(crate) drain_blockers: Mutex<BTreeMap<ServerId, (String, BootTime)>>,
+    pub(crate) conditions: ConditionTable,
     pub(crate) drain_meters: Mutex<BTreeMap<ServerId, DrainMeter>>,
     pub(crate) topology_change: Notify,
     pub(crate) queue_change: Notify,
@@ -85,23 +85,15 @@ pub struct Controller {
     pub(crate) orphan_check_lock: tokio::sync::Mutex<()>,
     /// Held from the admission of a higher copy count until its replicas have their reservations.
     pub(crate) copy_count_lock: tokio::sync::Mutex<()>,
-    /// Why a repair last found no destination, and when.
-    pub(crate) repair_blocker: Mutex<Option<(String, BootTime)>>,
     /// A copy of the stored row, so that a heartbeat reads no disk.
     pub(crate) tier: Mutex<Option<TierRecord>>,
-    /// The last error of a request to the tier, and the period in which requests have failed.
-    pub(crate) tier_outage: Mutex<Option<(String, std::ops::Range<BootTime>)>>,
     pub(crate) hung_servers: crate::archive::hung_servers::HungServers,
     pub(crate) manifest_queue_change: Notify,
-    /// Why the periodic backup fails, and from when `status` shows that.
-    pub(crate) backup_error: Mutex<Option<(String, BootTime)>>,
     pub(crate) membership_summary: Mutex<Option<stripefs_protocol::inventory::MembershipSummary>>,
     pub(crate) history_budget: crate::history_budget::HistoryBudget,
     pub(crate) surveys: background::survey::Surveys,
     /// The files of each target that had two copies in one failure domain at its last check.
     pub(crate) domain_conflicts: Mutex<BTreeMap<TargetId, u64>>,
-    /// When a write last found too few servers in each pool.
-    pub(crate) pool_shortages: Mutex<BTreeMap<String, BootTime>>,
     pub(crate) verification: Verification,
     /// Set at the end of the term, or when a rollback is found.
     stop_signal: SetOnce<()>,
@@ -152,24 +144,20 @@ impl Controller {
             slots: TargetSlots::new(options.target_slot_count),
             pacer: Pacer::new(options.busy_migration_rate),
             options,
-            drain_blockers: Mutex::default(),
+            conditions: ConditionTable::default(),
             drain_meters: Mutex::default(),
             topology_change: Notify::new(),
             queue_change: Notify::new(),
             migration_end: Notify::new(),
             orphan_check_lock: Default::default(),
             copy_count_lock: Default::default(),
-            repair_blocker: Mutex::default(),
             tier: Mutex::new(tier),
-            tier_outage: Mutex::default(),
             hung_servers: Default::default(),
             manifest_queue_change: Notify::new(),
-            backup_error: Mutex::default(),
             membership_summary: Mutex::default(),
             history_budget: Default::default(),
             surveys: Default::default(),
             domain_conflicts: Mutex::default(),
-            pool_shortages: Mutex::default(),
             verification: Verification::default(),
             stop_signal: SetOnce::new(),
             term_end: SetOnce::new(),

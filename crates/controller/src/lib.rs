@@ -6,6 +6,7 @@
 //! | `background` | Tasks that detect failures, find files by index, and delete replicas |
 //! | `archive` | The tier, and the jobs that archive, release and restore files |
 //! | `scheduler` | Slots and the admission rate |
+//! | `conditions` | The blockers and outages that `status` reports |
 //! | `verification` | Detects that the metadata was rolled back |
 //! | `requests` | The methods of [`Controller`] that answer requests |
 //!
@@ -16,6 +17,7 @@ mod archive;
 mod background;
 mod barrier_check;
 mod barrier_pause;
+mod conditions;
 mod controller;
 mod history_budget;
 mod options;

@@ -12,6 +12,7 @@ use stripefs_rpc::{CallError, Lane};
 
 use super::TIER_CALL_TIMEOUT;
 use crate::Controller;
+use crate::conditions::Condition;
 
 /// A shorter outage of the tier has its own health check, and hardly ages the newest backup.
 const MAX_UNREPORTED_FAILURE_DURATION: Duration = Duration::from_secs(600);
@@ -23,18 +24,18 @@ impl Controller {
 
     /// Records the result of a step of the periodic backup, which is written every `interval`.
     pub fn set_backup_error(&self, error: Option<&MetadataError>, interval: Duration) {
-        let mut state = self.backup_error.lock();
-        let first_report_time = self.runtime.get_boot_time() + interval.min(MAX_UNREPORTED_FAILURE_DURATION);
-        let report_time = state.as_ref().map_or(first_report_time, |(_, time)| *time);
-        *state = error.map(|error| match error {
-            MetadataError::Unavailable(reason) => (reason.clone(), report_time),
-            error => (error.to_string(), report_time),
-        });
-    }
-
-    pub(super) fn get_backup_error(&self) -> Option<String> {
-        let (error, report_time) = self.backup_error.lock().clone()?;
-        (self.runtime.get_boot_time() >= report_time).then_some(error)
+        let reason = match error {
+            None => return self.conditions.remove_condition(&Condition::BackupFailed),
+            Some(MetadataError::Unavailable(reason)) => reason.clone(),
+            Some(error) => error.to_string(),
+        };
+        let delay = interval.min(MAX_UNREPORTED_FAILURE_DURATION);
+        self.conditions.report_with_delay(
+            Condition::BackupFailed,
+            reason,
+            self.runtime.get_boot_time(),
+            delay,
+        );
     }
 
     /// Unlike other calls to the tier these carry data, so they stay off the control connection.

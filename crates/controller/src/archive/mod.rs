@@ -27,15 +27,12 @@ use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::{CallError, Lane};
 
 use crate::Controller;
+use crate::conditions::{Condition, OUTAGE_LIFETIME};
 
 /// Above the timeout of the tier's own requests. A server that dies ends its calls much earlier.
 const TIER_CALL_TIMEOUT: Duration = Duration::from_secs(600);
 /// An unanswered call counts as an outage from then on, unless other calls succeed.
 const SILENT_CALL_DURATION: Duration = Duration::from_secs(30);
-/// Work that waits for the tier reports its outage again within this time.
-const OUTAGE_LIFETIME: Duration = Duration::from_secs(5);
-/// A failure that a retry overcomes is no outage.
-const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 const MAX_RELAY_COUNT: usize = 32;
 
 /// Returns the servers through which the primary of `object` may read the tier. They are spread over all IDs, since
@@ -104,20 +101,12 @@ impl Controller {
             self.record_tier_outage(&error.to_string());
         }
         if result.is_ok() {
-            *self.tier_outage.lock() = None;
+            self.conditions.remove_condition(&Condition::TierOutage);
         }
         result
     }
 
     pub(crate) fn record_tier_outage(&self, reason: &str) {
-        let (now, mut outage) = (self.runtime.get_boot_time(), self.tier_outage.lock());
-        let current = outage.take().filter(|(_, period)| now - period.end < OUTAGE_LIFETIME);
-        *outage = Some((reason.into(), current.map_or(now, |(_, period)| period.start)..now));
-    }
-
-    fn get_tier_outage(&self) -> Option<String> {
-        let (reason, period) = self.tier_outage.lock().clone()?;
-        let is_current = self.runtime.get_boot_time() - period.end < OUTAGE_LIFETIME;
-        (is_current && period.end - period.start >= MIN_OUTAGE_DURATION).then_some(reason)
+        self.conditions.report_condition(Condition::TierOutage, reason.into(), self.runtime.get_boot_time());
     }
 }

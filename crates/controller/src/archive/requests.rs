@@ -12,6 +12,7 @@ use stripefs_protocol::metadata::{
 };
 
 use crate::Controller;
+use crate::conditions::Condition;
 use crate::reconciler::Demand;
 use crate::requests::layout::{MAX_WAIT, RETRY_DELAY, Subscription};
 
@@ -20,13 +21,14 @@ const MAX_FAILED_RESTORE_COUNT: usize = 100;
 impl Controller {
     pub fn get_tier_status(&self, view: &dyn View) -> Result<Option<TierStatus>, StoreError> {
         let Some(tier) = self.get_tier() else { return Ok(None) };
+        let now = self.runtime.get_boot_time();
         Ok(Some(TierStatus {
             location: tier.location.to_string(),
             archive: tier.archive,
             totals: ArchiveCounters::load(view)?.totals,
             failed_restores: FAILED_RESTORES.scan_rows(view, &(), None, MAX_FAILED_RESTORE_COUNT)?,
-            outage: self.get_tier_outage(),
-            backup_error: self.get_backup_error(),
+            outage: self.conditions.get_reason(&Condition::TierOutage, now),
+            backup_error: self.conditions.get_reason(&Condition::BackupFailed, now),
         }))
     }
 

@@ -18,6 +18,7 @@ use super::configure::align_to_batch;
 use super::{Reconciler, Step};
 use crate::barrier_check::{BarrierCause, check_barrier};
 use crate::barrier_pause::BarrierTimer;
+use crate::conditions::Condition;
 
 /// The time that writers get to report that they have closed the file.
 const SEAL_DEMAND_LIFETIME: Duration = Duration::from_millis(250);
@@ -270,7 +271,11 @@ fn record_pool_shortage(step: &Step) {
     if let Some(pool) = &step.record.get_striping().placement.pool
         && !step.cluster.has_writable_domains(pool, min_copies.into())
     {
-        step.controller.pool_shortages.lock().insert(pool.clone(), step.now);
+        step.controller.conditions.report_condition(
+            Condition::PoolShortage(pool.clone()),
+            String::new(),
+            step.now,
+        );
     }
 }
 

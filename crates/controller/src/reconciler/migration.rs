@@ -21,6 +21,7 @@ use stripefs_protocol::metadata::{ServerState, WaitReason};
 use super::admission::Admission;
 use super::hot_file::HotFileState;
 use super::{Reconciler, Step};
+use crate::conditions::Condition;
 
 const MAX_RETRY_COUNT: u8 = 8;
 /// How long a migration waits for a target that can take over from a failed destination.
@@ -330,6 +331,10 @@ pub(super) fn report_drain_blocker(step: &Step, targets: &[TargetId], reason: &s
     let cluster = step.cluster;
     for &target in targets.iter().filter(|&&target| cluster.is_draining(target)) {
         let blocker = format!("file {} cannot move: {reason}", step.file);
-        step.controller.drain_blockers.lock().insert(cluster.get_server_id(target), (blocker, step.now));
+        step.controller.conditions.report_condition(
+            Condition::DrainBlocked(cluster.get_server_id(target)),
+            blocker,
+            step.now,
+        );
     }
 }

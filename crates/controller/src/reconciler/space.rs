@@ -21,6 +21,7 @@ use stripefs_protocol::metadata::FileError;
 use super::failure_reports::FailureKind;
 use super::{Reconciler, Step};
 use crate::Controller;
+use crate::conditions::Condition;
 
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(2);
 /// After this long a plan uses the earlier size of an object whose primary does not answer.
@@ -71,8 +72,8 @@ impl Step<'_> {
 
     /// Lets `status` name the reason for which the file stays degraded.
     pub(super) fn report_repair_blocker(&self, reason: &str) {
-        *self.controller.repair_blocker.lock() =
-            Some((format!("file {} cannot be rebuilt now: {reason}", self.file), self.now));
+        let reason = format!("file {} cannot be rebuilt now: {reason}", self.file);
+        self.controller.conditions.report_condition(Condition::RepairBlocked, reason, self.now);
     }
 
     /// Returns whether the account lacks the copies of earlier leaders or current usage, and schedules a step if so.

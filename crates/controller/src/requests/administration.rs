@@ -18,11 +18,10 @@ use stripefs_protocol::metadata::{
 };
 
 use crate::Controller;
+use crate::conditions::Condition;
 
 const MAX_REQUESTED_MIGRATION_COUNT: usize = 100_000;
 const MIGRATION_WAIT: Duration = Duration::from_secs(1);
-/// A drain or repair that is still blocked reports its blocker again within this time.
-pub(super) const BLOCKER_LIFETIME: Duration = Duration::from_secs(10);
 
 impl Controller {
     /// Leaves `file_count` zero.
@@ -76,13 +75,11 @@ impl Controller {
                     targets.entry(target.record.server).or_default().push(status);
                 }
             }
-            let (blockers, meters) = (self.drain_blockers.lock(), self.drain_meters.lock());
+            let meters = self.drain_meters.lock();
             let servers = cluster.servers.iter().map(|(&id, server)| {
                 let targets = targets.remove(&id).unwrap_or_default();
                 let is_draining = server.record.state == ServerState::Draining
                     && targets.iter().any(|target| target.referenced_replica_count > 0);
-                let blocker =
-                    blockers.get(&id).filter(|(_, time)| is_draining && now - *time < BLOCKER_LIFETIME);
                 let drain_progress = match meters.get(&id).filter(|_| is_draining) {
                     _ if server.record.state != ServerState::Draining => None,
                     Some(meter) => meter.get_progress(),
@@ -105,7 +102,7 @@ impl Controller {
                     drain_blocker: if is_draining && counters.are_migrations_paused {
                         Some(WaitReason::AllPaused.to_string())
                     } else {
-                        blocker.map(|(reason, _)| reason.clone())
+                        self.conditions.get_reason(&Condition::DrainBlocked(id), now).filter(|_| is_draining)
                     },
                     drain_progress,
                 })
@@ -117,7 +114,7 @@ impl Controller {
     pub async fn set_server_state(&self, request: SetServerState) -> Result<(), MetadataError> {
         self.propose_command(&Command::SetServerState(request.clone())).await?;
         tracing::info!(servers = ?request.servers, state = ?request.state, "changed the state of storage servers");
-        self.drain_blockers.lock().clear();
+        self.conditions.remove_drain_blockers();
         self.announce_topology_change();
         Ok(())
     }

@@ -28,7 +28,7 @@ impl Controller {
 
     /// Call after [`crate::pause_migrations`] has committed.
     pub fn notify_pause_changed(&self) {
-        self.drain_blockers.lock().clear();
+        self.conditions.remove_drain_blockers();
         self.cluster.write().has_unannounced_change = true;
         self.announce_topology_change();
     }

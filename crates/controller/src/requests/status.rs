@@ -10,14 +10,12 @@ use stripefs_protocol::metadata::{
     DataStatus, FilePage, ListUnreadableFiles, MetadataError, UnreadableCause,
 };
 
-use super::administration::BLOCKER_LIFETIME;
 use crate::Controller;
+use crate::conditions::Condition;
 
 const DISCOVERY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// An overloaded leader counts few ticks, and its discovery then takes longer than a client waits.
 const MAX_DISCOVERY_WAIT: Duration = Duration::from_secs(2);
-/// Outlasts the interval of the scan that visits the files with writers.
-const POOL_SHORTAGE_LIFETIME: Duration = Duration::from_secs(15);
 
 impl Controller {
     /// Returns once every storage server has found this leader, or has had the time to.
@@ -49,11 +47,9 @@ impl Controller {
         let (survey, are_counts_current) = self.get_survey().await?;
         let has_pending_domain_check = self.has_pending_domain_check();
         let (suspension, shared_domain_servers) = (self.get_suspension(), self.list_shared_domain_servers());
-        let (now, shortages) = (self.runtime.get_boot_time(), self.pool_shortages.lock().clone());
-        let shortages = shortages.into_iter().filter(|(_, time)| now < *time + POOL_SHORTAGE_LIFETIME);
-        let unavailable_pools = shortages.map(|(pool, _)| pool).collect();
-        let repair_blocker =
-            self.repair_blocker.lock().clone().filter(|(_, time)| now < *time + BLOCKER_LIFETIME);
+        let now = self.runtime.get_boot_time();
+        let unavailable_pools = self.conditions.list_unavailable_pools(now);
+        let repair_blocker = self.conditions.get_reason(&Condition::RepairBlocked, now);
         let mut pools = self.cluster.read().pools.clone();
         pools.retain(|_, pool| pool.space.is_near_limit());
         self.read_state_in_background(move |view, counters| {
@@ -65,7 +61,7 @@ impl Controller {
                 object_count: counters.object_count,
                 degraded_object_count: survey.degraded_object_count.min(counters.object_count),
                 unrepairable_object_count: survey.unrepairable_object_count,
-                repair_blocker: repair_blocker.map(|(reason, _)| reason),
+                repair_blocker,
                 retired_replica_count: counters.retired_replica_count,
                 queued_migration_count: counters.queued_migration_count - upload_count,
                 running_migration_count: counters.running_migration_count + upload_count,
