@@ -106,7 +106,7 @@ impl Controller {
         result
     }
 
-    pub(crate) fn record_tier_outage(&self, reason: &str) {
+    fn record_tier_outage(&self, reason: &str) {
         self.conditions.report_condition(Condition::TierOutage, reason.into(), self.runtime.get_boot_time());
     }
 }

@@ -13,7 +13,7 @@ use stripefs_protocol::metadata::{
 
 use crate::Controller;
 use crate::conditions::Condition;
-use crate::reconciler::Demand;
+use crate::reconciler::{Demand, WorkKind};
 use crate::requests::layout::{MAX_WAIT, RETRY_DELAY, Subscription};
 
 const MAX_FAILED_RESTORE_COUNT: usize = 100;
@@ -47,8 +47,9 @@ impl Controller {
         let residency = match record.get_restore() {
             Some(fill) => {
                 let mailbox = self.mailboxes.lock().get(&file).cloned().unwrap_or_default();
-                let restored_bytes = mailbox.fill_progress.lock().copied_bytes;
-                let wait_reason = mailbox.restore_wait_reason.lock().as_ref().map(WaitReason::to_string);
+                let status = mailbox.status.lock();
+                let restored_bytes = status.fill_progress.copied_bytes;
+                let wait_reason = status.wait_reasons.get(&WorkKind::Restore).map(WaitReason::to_string);
                 let error = record.archive.restore_error.clone();
                 Residency::Restoring { migration: fill.id, restored_bytes, wait_reason, error }
             }

@@ -1,121 +1,105 @@
-//! Gets a migration its slots, holds it while it is paused, and reports why it waits.
+//! Admits each kind of background work, holds a migration while it is paused, and reports why work waits.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{AbortHandle, Aborted, abortable};
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::command::shard::ShardChange;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::activate::is_copying;
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, RunningMigration};
-use stripefs_layout::{MigrationId, TargetId};
+use stripefs_layout::{MigrationId, ServerId, TargetId};
 use stripefs_planning::moves::{MovePlan, is_small_file};
 use stripefs_protocol::metadata::WaitReason;
 use stripefs_protocol::storage::CopyPriority;
-use tokio::sync::OwnedSemaphorePermit;
 
-use super::{Event, Reconciler, Step};
-use crate::scheduler::slots::{SlotPermit, SlotRequest};
+use super::{Action, Reconciler, Step};
+use crate::scheduler::slots::SlotRequest;
 
-/// At this interval a file that is far back in a target's queue gives up its position in a full scan window,
-/// so that the scan reaches the files of other targets. Its next pass finds the file again.
-const DEFERRAL_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_QUEUE_POSITION: usize = 128;
 const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
-pub enum Admission {
-    #[default]
-    Unrequested,
-    Waiting(SlotWait),
+/// The background work of a file that needs slots. Each kind is admitted independently.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WorkKind {
+    Migration,
+    /// Admitted until the fill ends, pauses or stalls. A fill that resumes, also under a new leader, runs without slots.
+    Restripe,
+    /// An archive or release job.
+    Job,
+    Restore,
+    /// Admitted until the file's shard repairs have ended, so that files regain their redundancy one after another.
+    Repair,
+}
+
+enum Admission {
+    Waiting {
+        priority: CopyPriority,
+        reason: WaitReason,
+    },
     /// Waits for the next scan.
     Deferred,
-    Admitted(#[expect(dead_code, reason = "dropping it releases the slots")] SlotPermit),
+    Admitted,
 }
 
-pub struct SlotWait {
-    priority: CopyPriority,
-    reason: WaitReason,
-    abort_handle: AbortHandle,
-}
+/// The work that has requested slots. The task keeps its tickets and permits in step with this.
+#[derive(Default)]
+pub struct Admissions(BTreeMap<WorkKind, Admission>);
 
-impl Drop for SlotWait {
-    fn drop(&mut self) {
-        self.abort_handle.abort();
-    }
-}
-
-impl Admission {
-    pub fn is_admitted(&self) -> bool {
-        matches!(self, Self::Admitted(_))
+impl Admissions {
+    pub fn is_admitted(&self, kind: WorkKind) -> bool {
+        matches!(self.0.get(&kind), Some(Admission::Admitted))
     }
 
-    pub fn needs_request(&self, priority: CopyPriority) -> bool {
-        match self {
-            Self::Unrequested => true,
-            Self::Waiting(wait) => wait.priority != priority,
-            Self::Deferred | Self::Admitted(_) => false,
+    /// Returns whether `kind` holds slots or waits for them.
+    pub fn uses_slots(&self, kind: WorkKind) -> bool {
+        matches!(self.0.get(&kind), Some(Admission::Waiting { .. } | Admission::Admitted))
+    }
+
+    pub fn needs_request(&self, kind: WorkKind, new_priority: CopyPriority) -> bool {
+        match self.0.get(&kind) {
+            None => true,
+            Some(Admission::Waiting { priority, .. }) => *priority != new_priority,
+            Some(Admission::Deferred | Admission::Admitted) => false,
         }
     }
 
-    /// Returns `None` once the migration may begin.
-    pub fn get_wait_reason(&self) -> Option<WaitReason> {
-        match self {
-            Self::Waiting(wait) => Some(wait.reason.clone()),
-            Self::Unrequested | Self::Deferred => Some(WaitReason::Queue),
-            Self::Admitted(_) => None,
+    /// Returns `None` once the work may begin.
+    pub fn get_wait_reason(&self, kind: WorkKind) -> Option<WaitReason> {
+        match self.0.get(&kind) {
+            Some(Admission::Waiting { reason, .. }) => Some(reason.clone()),
+            None | Some(Admission::Deferred) => Some(WaitReason::Queue),
+            Some(Admission::Admitted) => None,
         }
     }
 
-    /// Waits for the slots and the admission rate, and passes the result to [`Self::receive_slots`] as an event.
-    pub(super) fn request_slots(
-        &mut self,
-        step: &mut Step,
-        request: SlotRequest,
-        scan_permit: Option<&OwnedSemaphorePermit>,
-        create_event: fn(Result<Option<SlotPermit>, Aborted>) -> Event,
-    ) {
-        let (controller, priority) = (step.controller.clone(), request.priority);
+    /// Asks for the slots and the admission rate. [`Self::record_result`] gets the answer.
+    pub(super) fn request_slots(&mut self, step: &mut Step, kind: WorkKind, request: SlotRequest) {
+        let priority = request.priority;
         // While a large file that is being written waits, it adds to the bytes that must move.
         let is_paced = priority >= CopyPriority::Drain && (request.is_small() || !step.has_writers);
-        let mut ticket = controller.slots.request_slots(request);
-        let busy_server = ticket.busy_target.map(|target| step.cluster.get_server_id(target));
-        let window = scan_permit.map(|permit| permit.semaphore().clone());
-        let (wait, abort_handle) = abortable(async move {
-            let runtime = &controller.runtime;
-            let permit = loop {
-                if let Ok(permit) =
-                    runtime.run_with_timeout(DEFERRAL_INTERVAL, ticket.wait_for_permit()).await
-                {
-                    break permit;
-                } else if window.as_ref().is_some_and(|window| window.available_permits() == 0)
-                    && ticket.is_behind(MAX_QUEUE_POSITION)
-                {
-                    return None;
-                }
-            };
-            if is_paced {
-                controller.pacer.wait_for_admission(runtime, priority).await;
-            }
-            Some(permit)
-        });
-        step.calls.push(wait.map(create_event).boxed());
-        let reason = busy_server.map_or(WaitReason::Queue, WaitReason::Slots);
-        *self = Self::Waiting(SlotWait { priority, reason, abort_handle });
+        let is_deferrable = kind != WorkKind::Restore;
+        step.actions.push(Action::RequestSlots { kind, request, is_paced, is_deferrable });
+        self.0.insert(kind, Admission::Waiting { priority, reason: WaitReason::Queue });
     }
 
-    pub fn receive_slots(&mut self, result: Result<Option<SlotPermit>, Aborted>) {
-        if let Ok(permit) = result {
-            *self = permit.map_or(Self::Deferred, Self::Admitted);
-        }
+    /// Counts work that is already running, even if its targets have no free slot.
+    fn take_slots(&mut self, step: &mut Step, kind: WorkKind, request: SlotRequest) {
+        step.actions.push(Action::TakeSlots { kind, request });
+        self.0.insert(kind, Admission::Admitted);
     }
 
-    pub fn end_deferral(&mut self) {
-        if matches!(self, Self::Deferred) {
-            *self = Self::Unrequested;
-        }
+    /// Also cancels a request.
+    pub fn release_slots(&mut self, kind: WorkKind) {
+        self.0.remove(&kind);
+    }
+
+    pub fn record_result(&mut self, kind: WorkKind, is_admitted: bool) {
+        self.0.insert(kind, if is_admitted { Admission::Admitted } else { Admission::Deferred });
+    }
+
+    pub fn end_deferrals(&mut self) {
+        self.0.retain(|_, admission| !matches!(admission, Admission::Deferred));
     }
 }
 
@@ -145,6 +129,22 @@ impl Reconciler {
         self.migration.wait_reason = Some(reason);
     }
 
+    /// Names the server for whose slots the request of the last step waits.
+    pub(super) fn record_busy_server(&mut self, kind: WorkKind, server: ServerId) {
+        let Some(Admission::Waiting { reason, .. }) = self.admissions.0.get_mut(&kind) else { return };
+        let (reported_kind, pending) = match kind {
+            WorkKind::Migration | WorkKind::Restripe => {
+                (WorkKind::Migration, self.migration.wait_reason.as_mut())
+            }
+            kind => (kind, None),
+        };
+        let reported = pending.or(self.status.wait_reasons.get_mut(&reported_kind));
+        *reason = WaitReason::Slots(server);
+        if let Some(reported @ WaitReason::Queue) = reported {
+            *reported = reason.clone();
+        }
+    }
+
     /// Plans to begin the migration, once its sources and destinations have slots.
     pub(super) fn admit_migration(
         &mut self,
@@ -153,8 +153,8 @@ impl Reconciler {
         intent: &MigrationIntent,
         MovePlan { moves, shard_moves, .. }: MovePlan,
     ) {
-        let (record, admission) = (step.record, &mut self.migration.admission);
-        if admission.needs_request(intent.get_priority()) {
+        let (record, admissions) = (step.record, &mut self.admissions);
+        if admissions.needs_request(WorkKind::Migration, intent.get_priority()) {
             let targets = moves.iter().filter_map(|planned| {
                 Some([record.find_object(planned.object)?.get_primary().target, planned.destination])
             });
@@ -163,9 +163,9 @@ impl Reconciler {
             });
             let request =
                 build_request(record, intent.get_priority(), targets.chain(shard_targets).flatten());
-            admission.request_slots(step, request, self.scan_permit.as_ref(), Event::MigrationSlots);
+            admissions.request_slots(step, WorkKind::Migration, request);
         }
-        if let Some(reason) = admission.get_wait_reason() {
+        if let Some(reason) = admissions.get_wait_reason(WorkKind::Migration) {
             return self.set_wait_reason(reason);
         }
         step.changes.push(FileChange::Migration(MigrationChange::Begin { queued, moves }));
@@ -179,7 +179,8 @@ impl Reconciler {
         let (cluster, record) = (step.cluster, step.record);
         if let Some(pause) = step.find_running_pause() {
             self.report_drain_pause(step, &format!("migration {} waits because {pause}", migration.id));
-            (self.migration.admission, self.migration.last_progress) = (Admission::Unrequested, step.now);
+            self.admissions.release_slots(WorkKind::Migration);
+            self.migration.last_progress = step.now;
             self.set_wait_reason(pause);
             step.is_due(step.now + PAUSE_POLL_INTERVAL);
             return true;
@@ -194,9 +195,9 @@ impl Reconciler {
             }))
         };
         // It was resumed, or an earlier leader admitted it.
-        if !self.migration.admission.is_admitted() {
+        if !self.admissions.is_admitted(WorkKind::Migration) {
             let request = build_request(record, migration.intent.get_priority(), targets().flatten());
-            self.migration.admission = Admission::Admitted(step.controller.slots.take_slots(request));
+            self.admissions.take_slots(step, WorkKind::Migration, request);
         }
         if let Some(target) = targets().flatten().find(|&target| !cluster.is_available(target)) {
             self.set_wait_reason(WaitReason::ServerUnavailable(cluster.get_server_id(target)));
@@ -204,7 +205,7 @@ impl Reconciler {
         false
     }
 
-    fn report_drain_pause(&self, step: &Step, reason: &str) {
+    fn report_drain_pause(&self, step: &mut Step, reason: &str) {
         let replicas = step.record.objects.iter().flat_map(|object| &object.replicas);
         let locations = step.record.list_shards().flat_map(|(_, shard)| shard.list_locations());
         let targets = replicas.map(|replica| replica.target).chain(locations.map(|location| location.target));

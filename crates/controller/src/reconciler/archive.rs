@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{AbortHandle, Aborted, abortable};
+use futures::future::{AbortHandle, Abortable, Aborted};
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
@@ -18,9 +18,10 @@ use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::metadata::{MetadataError, WaitReason};
 use stripefs_protocol::storage::StorageError;
 
-use super::admission::{Admission, build_request};
-use super::{Event, Reconciler, Step};
+use super::admission::{WorkKind, build_request};
+use super::{Action, Event, Reconciler, Step};
 use crate::archive::job::Job;
+use crate::conditions::Condition;
 use crate::scheduler::slots::SlotRequest;
 
 /// A job that cannot proceed holds no slots for this long.
@@ -42,27 +43,12 @@ impl Drop for RunningJob {
 #[derive(Default)]
 pub struct JobState {
     migration: Option<MigrationId>,
-    pub admission: Admission,
     task: Option<RunningJob>,
     /// Why the last run stopped, and when the next may start.
     blocker: Option<(String, BootTime)>,
 }
 
 impl JobState {
-    pub fn record_result(
-        &mut self,
-        id: MigrationId,
-        result: Result<Result<(), String>, Aborted>,
-        now: BootTime,
-    ) {
-        if let Ok(result) = result
-            && self.migration == Some(id)
-        {
-            let blocker = result.err().map(|reason| (reason, now + JOB_RETRY_DELAY));
-            *self = Self { migration: self.migration, blocker, ..Self::default() };
-        }
-    }
-
     pub fn is_pending(&self) -> bool {
         self.migration.is_some()
     }
@@ -74,10 +60,24 @@ pub struct RestoreState {
     /// The bandwidth limit of a requested restore that has not started.
     pub demand: Option<Option<u64>>,
     fill_start_time: BootTime,
-    pub admission: Admission,
 }
 
 impl Reconciler {
+    pub(super) fn handle_job_result(
+        &mut self,
+        id: MigrationId,
+        result: Result<Result<(), String>, Aborted>,
+        now: BootTime,
+    ) {
+        if let Ok(result) = result
+            && self.job.migration == Some(id)
+        {
+            let blocker = result.err().map(|reason| (reason, now + JOB_RETRY_DELAY));
+            self.job = JobState { migration: Some(id), blocker, task: None };
+            self.admissions.release_slots(WorkKind::Job);
+        }
+    }
+
     /// Starts the job at the head of the file's queue, and stops one that was paused or has ended.
     pub(super) fn start_archive_job(&mut self, step: &mut Step) {
         let queued = step.first_queued_migration.clone();
@@ -85,10 +85,11 @@ impl Reconciler {
         let id = queued.as_ref().map(|(id, ..)| *id);
         if self.job.migration != id {
             self.job = JobState { migration: id, ..JobState::default() };
-            step.controller.migration_end.notify_waiters();
+            self.admissions.release_slots(WorkKind::Job);
+            step.actions.push(Action::NotifyMigrationEnd);
         }
         let wait_reason = queued.and_then(|(id, job, intent)| self.admit_job(step, id, job, &intent));
-        *self.mailbox.job_wait_reason.lock() = wait_reason;
+        self.status.set_wait_reason(WorkKind::Job, wait_reason);
     }
 
     fn admit_job(
@@ -111,10 +112,10 @@ impl Reconciler {
         if let Some(earlier) = record.migration.as_ref().or(record.get_fill())
             && step.decide_operation(record.classify_intent(intent)) != Decision::Run
         {
-            state.admission = Admission::Unrequested;
+            self.admissions.release_slots(WorkKind::Job);
             return Some(WaitReason::EarlierMigration(earlier.id));
         }
-        if state.admission.needs_request(intent.get_priority()) {
+        if self.admissions.needs_request(WorkKind::Job, intent.get_priority()) {
             let targets = record.list_current_objects().map(|object| object.get_primary().target);
             let mut request = build_request(record, intent.get_priority(), targets);
             // A released file has no target, but the verifications of such files need a bound too.
@@ -122,15 +123,18 @@ impl Reconciler {
             if request.targets.is_empty() && !ring.is_empty() {
                 request.targets.extend([ring[(step.file.0 % ring.len() as u64) as usize]]);
             }
-            state.admission.request_slots(step, request, self.scan_permit.as_ref(), Event::JobSlots);
+            self.admissions.request_slots(step, WorkKind::Job, request);
         }
-        if let Some(reason) = state.admission.get_wait_reason() {
+        if let Some(reason) = self.admissions.get_wait_reason(WorkKind::Job) {
             return Some(reason);
         }
-        let (controller, bandwidth_limit) = (step.controller.clone(), intent.bandwidth_limit);
-        let (task, abort_handle) =
-            abortable(Job { controller, file: step.file, migration: id, bandwidth_limit }.run_job(job));
-        step.calls.push(task.map(move |result| Event::Job(id, result)).boxed());
+        let (file, bandwidth_limit) = (step.file, intent.bandwidth_limit);
+        let (abort_handle, registration) = AbortHandle::new_pair();
+        step.start_call(move |controller| {
+            let task =
+                Job { controller: controller.clone(), file, migration: id, bandwidth_limit }.run_job(job);
+            Abortable::new(task, registration).map(move |result| Event::Job(id, result))
+        });
         state.task = Some(RunningJob(abort_handle));
         None
     }
@@ -155,7 +159,7 @@ impl Reconciler {
                         bandwidth_limit,
                     }));
                     step.changes.extend(group_change);
-                    step.changes.push(FileChange::LimitNewWriteSets(step.controller.options.min_copies));
+                    step.changes.push(FileChange::LimitNewWriteSets(step.options.min_copies));
                 }
                 Err(error) => {
                     self.restore.demand = None;
@@ -210,7 +214,7 @@ impl Reconciler {
     pub(super) fn admit_restore(&mut self, step: &mut Step) -> bool {
         let record = step.record;
         let Some(fill) = record.get_restore() else {
-            self.restore.admission = Admission::Unrequested;
+            self.admissions.release_slots(WorkKind::Restore);
             return true;
         };
         let outage = self.list_fill_errors(record).find_map(|error| match error? {
@@ -223,34 +227,36 @@ impl Reconciler {
             step.is_due(step.now + JOB_RETRY_DELAY);
         }
         let are_all_failing = self.list_fill_errors(record).all(|error| error.is_some());
-        let RestoreState { admission, admission_time, .. } = &mut self.restore;
-        *admission_time = admission.is_admitted().then(|| admission_time.unwrap_or(step.now));
+        let (admissions, admission_time) = (&mut self.admissions, &mut self.restore.admission_time);
+        *admission_time =
+            admissions.is_admitted(WorkKind::Restore).then(|| admission_time.unwrap_or(step.now));
         if fill.intent.bandwidth_limit.is_some()
             && admission_time.take_if(|time| step.is_due(*time + LIMITED_RESTORE_TIME_SLICE)).is_some()
         {
-            *admission = Admission::Unrequested;
+            admissions.release_slots(WorkKind::Restore);
         }
         if pause.is_some() || are_all_failing {
-            *admission = Admission::Unrequested;
-        } else if admission.needs_request(priority) {
+            admissions.release_slots(WorkKind::Restore);
+        } else if admissions.needs_request(WorkKind::Restore, priority) {
             let request = SlotRequest {
                 targets: record.list_current_objects().map(|object| object.get_primary().target).collect(),
                 priority,
                 small_size: Some(record.estimate_fill_bytes()).filter(|&size| size <= SMALL_RESTORE_BYTES),
             };
-            admission.request_slots(step, request, None, Event::RestoreSlots);
+            admissions.request_slots(step, WorkKind::Restore, request);
         }
-        outage.iter().for_each(|reason| step.controller.record_tier_outage(reason));
+        outage.iter().for_each(|reason| step.report_condition(Condition::TierOutage, reason.clone()));
         let failure = outage.or(record.archive.restore_error.clone()).map(WaitReason::Retry);
-        *self.mailbox.restore_wait_reason.lock() = pause.or(failure).or(admission.get_wait_reason());
-        admission.is_admitted() && step.is_due(self.restore.fill_start_time)
+        let wait_reason = pause.or(failure).or(admissions.get_wait_reason(WorkKind::Restore));
+        self.status.set_wait_reason(WorkKind::Restore, wait_reason);
+        admissions.is_admitted(WorkKind::Restore) && step.is_due(self.restore.fill_start_time)
     }
 }
 
 /// Places every component that the backing reaches. Reads need these objects, so it gives up the code, the second copy
 /// and at last the pool if it must.
 fn plan_objects(step: &Step, seed: u64) -> Result<FillPlan, MetadataError> {
-    let (record, min_copies) = (step.record, step.controller.options.min_copies);
+    let (record, min_copies) = (step.record, step.options.min_copies);
     let length = record.backing.as_ref().map_or(0, |backing| backing.length);
     let create_plan = |keeps_placement: bool, min_copies| {
         let mut striping = record.get_striping().into_owned();

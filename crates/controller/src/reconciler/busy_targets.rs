@@ -7,7 +7,7 @@ use stripefs_controller_state::command::shard::{GroupPlan, ShardChange};
 use stripefs_controller_state::record::FileRecord;
 use stripefs_layout::{FileId, TargetId};
 
-use super::Reconciler;
+use super::task::ReconcilerTask;
 use crate::Controller;
 
 fn list_planned_targets(changes: &[FileChange]) -> BTreeSet<TargetId> {
@@ -48,7 +48,7 @@ impl Controller {
     }
 }
 
-impl Reconciler {
+impl ReconcilerTask {
     /// Leaves `changes` with new groups to another step if another file has placed groups since
     /// `planned_revision`. The caller must not hold the lock of the cluster map.
     pub(super) fn update_busy_targets(
@@ -59,7 +59,7 @@ impl Reconciler {
         changes: &mut Vec<FileChange>,
     ) {
         // The record lacks the groups of the proposal in flight.
-        if self.is_proposing {
+        if self.reconciler.is_proposing {
             return;
         }
         let mut targets = list_planned_targets(changes);
@@ -68,7 +68,7 @@ impl Reconciler {
             let shards = record.list_groups(false).flat_map(|group| &group.shards);
             targets.extend(shards.map(|shard| shard.location.target));
         }
-        if !self.controller.replace_busy_targets(self.file, targets, expected_revision) {
+        if !self.controller.replace_busy_targets(self.reconciler.file, targets, expected_revision) {
             changes.clear();
             self.mailbox.wake_signal.notify_one();
         }

@@ -2,10 +2,10 @@
 
 use std::time::{Duration, SystemTime};
 
-use futures::FutureExt;
 use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
 use stripefs_controller_state::record::{ObjectRecord, Replica};
 use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId};
+use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::copy_progress::CopyProgress;
 use stripefs_planning::moves::is_small_file;
 use stripefs_protocol::storage::{CatchUp, CatchUpStatus, CopyPriority, StorageError};
@@ -77,10 +77,10 @@ impl CopyState {
 
 /// Returns whether a replacement should wait for the replica that it stands in for, rather than copy.
 fn awaits_standby(step: &Step, object: &ObjectRecord) -> bool {
-    let (cluster, controller) = (step.cluster, step.controller);
+    let cluster = step.cluster;
     let is_within_grace_period = object.failover_time.is_some_and(|time| {
-        let elapsed = SystemTime::from(controller.runtime.get_wall_time()).duration_since(time.into());
-        elapsed.unwrap_or_else(|error| error.duration()) < controller.options.repair_grace_period
+        let elapsed = SystemTime::from(step.wall_time).duration_since(time.into());
+        elapsed.unwrap_or_else(|error| error.duration()) < step.options.repair_grace_period
     });
     let may_return = |standby: &Replica| {
         let domain = cluster.get_domain(standby.target);
@@ -150,9 +150,12 @@ fn start_size_query(
         bandwidth_limit: None,
         duration: Duration::ZERO,
     };
-    let reply = step.controller.call_storage(call.destination.address, Lane::Control, call);
     let (object, replica) = (object.id, replica.id);
-    step.calls.push(reply.map(move |result| Event::CatchUp { object, replica, result }).boxed());
+    step.call_storage(call.destination.address, call, move |result| Event::CatchUp {
+        object,
+        replica,
+        result,
+    });
 }
 
 impl Reconciler {
@@ -223,11 +226,8 @@ impl Reconciler {
                     .map(|source| cluster.get_location(source))
                     .collect();
                 let targets = sources.iter().take(1).map(|source| source.target).chain([replica.target]);
-                let slots = (priority == CopyPriority::Repair).then(|| {
-                    let request = super::admission::build_request(record, priority, targets);
-                    let mut ticket = step.controller.slots.request_slots(request);
-                    async move { ticket.wait_for_permit().await }
-                });
+                let request = (priority == CopyPriority::Repair)
+                    .then(|| super::admission::build_request(record, priority, targets));
                 let subscribes = !object.is_member(replica.id);
                 let call = CatchUp {
                     destination: cluster.get_location(replica),
@@ -245,19 +245,25 @@ impl Reconciler {
                     duration: CALL_DURATION,
                 };
                 copy.stores_damage = call.stores_damage;
-                let (controller, object, replica) = (step.controller.clone(), object.id, replica.id);
-                let copy = async move {
-                    let _permits = futures::future::OptionFuture::from(slots).await;
-                    let result = controller.call_storage(call.destination.address, Lane::Control, call).await;
-                    Event::CatchUp { object, replica, result }
-                };
-                step.calls.push(copy.boxed());
+                let (object, replica) = (object.id, replica.id);
+                step.start_call(move |controller| {
+                    let controller = controller.clone();
+                    let ticket = request.map(|request| controller.slots.request_slots(request));
+                    async move {
+                        let wait = ticket.map(|mut ticket| async move { ticket.wait_for_permit().await });
+                        let _permit = futures::future::OptionFuture::from(wait).await;
+                        let result =
+                            controller.call_storage(call.destination.address, Lane::Control, call).await;
+                        Event::CatchUp { object, replica, result }
+                    }
+                });
             }
         }
     }
 
     pub(super) fn handle_catch_up_result(
         &mut self,
+        cluster: &ClusterMap,
         object: &ObjectRecord,
         id: ReplicaId,
         result: CallResult<CatchUpStatus>,
@@ -268,7 +274,7 @@ impl Reconciler {
         if std::mem::take(&mut copy.is_size_query) {
             copy.stored_bytes =
                 Some(result.map_or(copy.stored_bytes.unwrap_or(0), |status| status.stored_bytes));
-            return self.check_replacement_space(object, id, now);
+            return self.check_replacement_space(cluster, object, id, now);
         }
         copy.lacks_intact_source =
             copy.has_all_sources && matches!(result, Err(CallError::Service(StorageError::DataLost(_))));
@@ -295,7 +301,7 @@ impl Reconciler {
                     }
                     CallError::Service(_) => return,
                 };
-                return self.add_failure_report(object, id, kind, now);
+                return self.add_failure_report(cluster, object, id, kind, now);
             }
         };
         (copy.complete_epoch, copy.unreachable_count) = (status.complete_epoch, 0);

@@ -6,16 +6,18 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use stripefs_controller_state::command::object::ObjectChange;
-use stripefs_controller_state::record::{LayoutSummary, ObjectRecord, SealState, WriteSet};
-use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId};
+use stripefs_controller_state::record::{FileRecord, LayoutSummary, ObjectRecord, SealState, WriteSet};
+use stripefs_layout::{BootTime, Epoch, FileId, Generation, ReplicaId};
+use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::trust::assess_disk;
 use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::object::{DiskTrust, Member, ObjectConfiguration, PriorWriteSet};
 use stripefs_protocol::storage::{Configure, ObjectStatus};
 
-use self::saved_history::send_configure;
+use self::saved_history::{HistoryState, send_configure};
 use super::fill::describe_backing;
 use super::{Backoff, CallResult, Event, Reconciler, Step};
+use crate::Controller;
 use crate::routes::describe_groups;
 
 /// How long the record of one object's activation waits for the answers of the file's other objects.
@@ -61,7 +63,7 @@ impl ConfigureState {
 
 fn assess_disks(step: &Step, object: &ObjectRecord, prior: &WriteSet) -> Vec<DiskTrust> {
     #[cfg(feature = "fault-injection")]
-    if step.controller.options.rollback_defect == Some(crate::RollbackDefect::TrustRestartedDisk) {
+    if step.options.rollback_defect == Some(crate::RollbackDefect::TrustRestartedDisk) {
         return vec![DiskTrust::Full; prior.members.len()];
     }
     object
@@ -93,13 +95,19 @@ fn build_configuration(step: &Step, object: &ObjectRecord) -> ObjectConfiguratio
     }
 }
 
-/// Returns `None` if a read of the state fails, which ends the term.
-fn build_label(step: &Step) -> Option<FileLabel> {
-    let view = step.controller.get_view();
-    let owner = (step.controller.get_owner)(&*view, step.file).ok()?;
-    let (owner, _, change_time) = owner.unwrap_or_default();
-    let summary = LayoutSummary::new(step.record, owner, step.cluster.servers.len() as u32);
-    Some(summary.remove_size_estimate(&*view, step.file).ok()?.encode_label(change_time))
+impl Controller {
+    /// Returns `None` if a read of the state fails, which ends the term.
+    pub(super) fn load_label(
+        &self,
+        file: FileId,
+        record: &FileRecord,
+        server_count: u32,
+    ) -> Option<FileLabel> {
+        let view = self.get_view();
+        let (owner, _, change_time) = (self.get_owner)(&*view, file).ok()?.unwrap_or_default();
+        let summary = LayoutSummary::new(record, owner, server_count);
+        Some(summary.remove_size_estimate(&*view, file).ok()?.encode_label(change_time))
+    }
 }
 
 impl Reconciler {
@@ -122,14 +130,13 @@ impl Reconciler {
                     && (record.confirmed_generation < generation || record.seal_state == SealState::Sealing));
             let is_in_flight = state.call.is_some_and(|(sent_generation, _)| sent_generation >= generation);
             if is_needed && !is_in_flight && step.is_due(state.backoff.next_attempt) {
-                let Some(label) = label.get_or_insert_with(|| build_label(step)).clone() else { return };
+                let Some(label) = label.get_or_insert_with(step.load_label).clone() else { return };
                 state.call = Some((generation, step.now));
                 state.is_requested |= std::mem::take(&mut state.needs_label);
                 let address = step.cluster.get_location(object.get_primary()).address;
                 let backing = describe_backing(step, object);
-                let server = &step.cluster.get_server(object.get_primary().target).record;
-                let has_agreed = step.controller.has_server_agreed(&server.name);
-                let call = Configure {
+                let server_name = step.cluster.get_server(object.get_primary().target).record.name.clone();
+                let mut call = Configure {
                     configuration: build_configuration(step, object),
                     backing,
                     groups: describe_groups(step.cluster, record),
@@ -140,14 +147,18 @@ impl Reconciler {
                     is_read_only: object.write_set.is_read_only(),
                     saved_history: None,
                     is_frozen: object.freeze.is_some() && record.get_freeze_generation() == freed_generation,
-                    last_epoch: if has_agreed { step.last_epoch } else { Epoch::default() },
+                    last_epoch: step.last_epoch,
                     label,
                 };
-                let reply = send_configure(step, object, address, call);
+                let history = HistoryState::new(object);
                 let (object, epoch) = (object.id, object.get_epoch());
-                step.calls.push(
-                    reply.map(move |result| Event::Configure { object, epoch, generation, result }).boxed(),
-                );
+                step.start_call(move |controller| {
+                    if !controller.has_server_agreed(&server_name) {
+                        call.last_epoch = Epoch::default();
+                    }
+                    let reply = send_configure(controller, history, address, call);
+                    reply.map(move |result| Event::Configure { object, epoch, generation, result })
+                });
             }
             step.is_unsettled |= state.call.is_some() && state.backoff.failure_count == 0;
         }
@@ -156,6 +167,7 @@ impl Reconciler {
     /// `result` is from the current epoch of `object`.
     pub(super) fn handle_configure_result(
         &mut self,
+        cluster: &ClusterMap,
         object: &ObjectRecord,
         generation: Generation,
         result: CallResult<ObjectStatus>,
@@ -191,7 +203,7 @@ impl Reconciler {
             Err(error) => {
                 tracing::debug!(%file, object = %object.id, epoch = %object.get_epoch(), %error, "cannot configure");
                 state.backoff.record_failure(now);
-                self.handle_configure_error(object, error, now);
+                self.handle_configure_error(cluster, object, error, now);
             }
         }
     }

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use futures::FutureExt;
 use stripefs_coding::{ShardAccess, ShardClient};
 use stripefs_controller_state::command::object::{MAX_DAMAGED_RANGE_COUNT, ObjectChange};
 use stripefs_controller_state::record::ObjectRecord;
@@ -80,7 +79,7 @@ impl Reconciler {
             }
             for range in object.damage.ranges.iter().cloned() {
                 let primary = step.cluster.get_location(object.get_primary());
-                let key = &step.controller.capability_key;
+                let key = step.capability_key;
                 let capability = key.sign_capability(step.file, step.record.generation, AccessMode::Read);
                 let access = ObjectAccess {
                     target: primary.target,
@@ -93,26 +92,27 @@ impl Reconciler {
                     access,
                     range: range.start..range.end.min(range.start.saturating_add(MAX_STRIPE_SIZE)),
                 };
-                let (reply, object) =
-                    (step.controller.call_storage(primary.address, Lane::Background, read), object.id);
-                let shards =
-                    ShardClient::new(step.controller.runtime.clone(), step.controller.transport.clone());
-                let groups = describe_groups(step.cluster, step.record);
-                let probe = async move {
-                    let access = ShardAccess {
-                        is_overwrite: false,
-                        object,
-                        groups: &groups,
-                        capability: None,
-                        priority: Some(CopyPriority::Repair),
-                    };
-                    let is_intact = match reply.await {
-                        Ok(response) => shards.read_response(access, range.start, &response).await.is_ok(),
-                        Err(_) => false,
-                    };
-                    Event::DamageProbe { object, range, is_intact }
-                };
-                step.calls.push(probe.boxed());
+                let (object, groups) = (object.id, describe_groups(step.cluster, step.record));
+                step.start_call(move |controller| {
+                    let reply = controller.call_storage(primary.address, Lane::Background, read);
+                    let shards = ShardClient::new(controller.runtime.clone(), controller.transport.clone());
+                    async move {
+                        let access = ShardAccess {
+                            is_overwrite: false,
+                            object,
+                            groups: &groups,
+                            capability: None,
+                            priority: Some(CopyPriority::Repair),
+                        };
+                        let is_intact = match reply.await {
+                            Ok(response) => {
+                                shards.read_response(access, range.start, &response).await.is_ok()
+                            }
+                            Err(_) => false,
+                        };
+                        Event::DamageProbe { object, range, is_intact }
+                    }
+                });
                 damage.probe_count += 1;
             }
         }

@@ -34,7 +34,7 @@ impl Step<'_> {
     }
 
     /// Call if a drain has no move. Only the end of the fill then frees the frozen shards on its servers.
-    pub(super) fn report_drain_behind_fill(&self) {
+    pub(super) fn report_drain_behind_fill(&mut self) {
         let Some(fill) = self.record.get_fill() else { return };
         let state = match (fill.intent.is_paused, fill.intent.bandwidth_limit) {
             (true, _) => "is paused",
@@ -89,7 +89,7 @@ impl Reconciler {
         }
         let intent =
             MigrationIntent::new(MigrationKind::Repack { cause, placement: Placement::default() }, None);
-        let (sizes, min_copies) = (self.estimate_sizes(record), step.controller.options.min_copies);
+        let (sizes, min_copies) = (self.estimate_sizes(record), step.options.min_copies);
         if let Err(blocker) =
             plan_restripe(cluster, (record, &self.space.sizes), &intent, sizes, min_copies, self.seed)
         {

@@ -87,20 +87,18 @@ impl FailureReports {
 impl Reconciler {
     pub(super) fn add_failure_report(
         &mut self,
+        cluster: &ClusterMap,
         object: &ObjectRecord,
         id: ReplicaId,
         kind: FailureKind,
         time: BootTime,
     ) {
         let Some(replica) = object.find_replica(id) else { return };
-        let heartbeat_count = {
-            let mut cluster = self.controller.cluster.write();
-            // A server that is down says nothing about the link to it.
-            if kind == FailureKind::Unreachable && cluster.is_reachable(replica.target) {
-                cluster.record_link_failure(object.get_primary().target, replica.target);
-            }
-            cluster.get_server(replica.target).heartbeat_count
-        };
+        // A server that is down says nothing about the link to it.
+        if kind == FailureKind::Unreachable && cluster.is_reachable(replica.target) {
+            self.link_failures.push((object.get_primary().target, replica.target));
+        }
+        let heartbeat_count = cluster.get_server(replica.target).heartbeat_count;
         let tracker = self.get_tracker(object);
         let entries = &mut tracker.reports.entries;
         match entries.iter_mut().find(|entry| entry.replica == id && entry.kind == kind) {
@@ -114,14 +112,21 @@ impl Reconciler {
         }
     }
 
-    pub(super) fn handle_route_failure(&mut self, record: &FileRecord, failure: RouteFailure, now: BootTime) {
+    pub(super) fn handle_route_failure(
+        &mut self,
+        cluster: &ClusterMap,
+        record: &FileRecord,
+        failure: RouteFailure,
+        now: BootTime,
+    ) {
         if failure.is_unreachable {
-            self.avoid_server(record, failure, now);
+            self.avoid_server(cluster, record, failure, now);
         }
         match record.find_object(failure.object).filter(|object| object.get_epoch() == failure.epoch) {
             Some(object) if failure.is_unreachable => {
                 self.get_tracker(object).reports.has_waiting_client = true;
                 self.add_failure_report(
+                    cluster,
                     object,
                     object.get_primary().id,
                     FailureKind::PrimaryUnreachable,
@@ -134,11 +139,16 @@ impl Reconciler {
     }
 
     /// Moves all of the file's primaries off the server, so that the client does not wait for each in turn.
-    fn avoid_server(&mut self, record: &FileRecord, failure: RouteFailure, now: BootTime) {
-        let cluster = self.controller.cluster.read();
+    fn avoid_server(
+        &mut self,
+        cluster: &ClusterMap,
+        record: &FileRecord,
+        failure: RouteFailure,
+        now: BootTime,
+    ) {
         let Some(target) = cluster.targets.get(&failure.target) else { return };
         let (id, server) = (target.record.server, cluster.get_server(failure.target));
-        let known = self.avoided_server.filter(|known| known.applies_to(&cluster, failure.target, now));
+        let known = self.avoided_server.filter(|known| known.applies_to(cluster, failure.target, now));
         if server.record.registration <= failure.epoch && record.find_object(failure.object).is_some() {
             let heartbeat_count = known.map_or(server.heartbeat_count, |known| known.heartbeat_count);
             self.avoided_server = Some(AvoidedServer {
@@ -150,7 +160,13 @@ impl Reconciler {
         }
     }
 
-    pub(super) fn handle_problem(&mut self, record: &FileRecord, report: ProblemReport, now: BootTime) {
+    pub(super) fn handle_problem(
+        &mut self,
+        cluster: &ClusterMap,
+        record: &FileRecord,
+        report: ProblemReport,
+        now: BootTime,
+    ) {
         if let Problem::ShardIncomplete(shard) = report.problem {
             return self.shards.record_damage(shard);
         }
@@ -162,10 +178,9 @@ impl Reconciler {
             }
             Problem::DataLost { .. } | Problem::ShardIncomplete(_) => {}
             Problem::ReplicaCorrupt(replica) => {
-                self.add_failure_report(object, replica, FailureKind::Corrupt, now)
+                self.add_failure_report(cluster, object, replica, FailureKind::Corrupt, now)
             }
             Problem::Expansion => {
-                let cluster = self.controller.cluster.read();
                 self.expansion.is_reported |=
                     object.list_copies().any(|copy| cluster.get_pool(copy.target).space.is_near_limit());
             }
@@ -176,8 +191,9 @@ impl Reconciler {
                     record.objects.iter().flat_map(ObjectRecord::list_members).map(|member| member.target);
                 let mut targets =
                     replicas.chain(record.list_live_shards().map(|(_, shard)| shard.location.target));
-                if targets.all(|target| self.controller.cluster.read().is_stable(target)) {
+                if targets.all(|target| cluster.is_stable(target)) {
                     self.add_failure_report(
+                        cluster,
                         object,
                         object.get_primary().id,
                         FailureKind::PrimaryUnreachable,
@@ -188,22 +204,27 @@ impl Reconciler {
             Problem::NotReady => tracker.configure.is_requested = true,
             Problem::EpochTooOld => tracker.reports.needs_epoch = true,
             Problem::MemberUnreachable(member) => {
-                self.add_failure_report(object, member.replica, FailureKind::Unreachable, now)
+                self.add_failure_report(cluster, object, member.replica, FailureKind::Unreachable, now)
             }
             Problem::MemberMissing(member) => {
-                self.add_failure_report(object, member.replica, FailureKind::Missing, now)
+                self.add_failure_report(cluster, object, member.replica, FailureKind::Missing, now)
             }
             Problem::MemberFull(member) => {
-                self.add_failure_report(object, member.replica, FailureKind::Full, now)
+                self.add_failure_report(cluster, object, member.replica, FailureKind::Full, now)
             }
-            Problem::BudgetExhausted => {
-                self.add_failure_report(object, object.get_primary().id, FailureKind::BudgetExhausted, now)
-            }
+            Problem::BudgetExhausted => self.add_failure_report(
+                cluster,
+                object,
+                object.get_primary().id,
+                FailureKind::BudgetExhausted,
+                now,
+            ),
         }
     }
 
     pub(super) fn handle_configure_error(
         &mut self,
+        cluster: &ClusterMap,
         object: &ObjectRecord,
         error: CallError<StorageError>,
         now: BootTime,
@@ -221,13 +242,13 @@ impl Reconciler {
             }
             CallError::Service(_) => return,
         };
-        self.add_failure_report(object, replica, kind, now);
+        self.add_failure_report(cluster, object, replica, kind, now);
     }
 
     pub(super) fn plan_reconfigurations(&mut self, step: &mut Step) {
         let (cluster, record) = (step.cluster, step.record);
         let seed = hash_pair(self.seed, record.revision);
-        let min_copies = step.controller.options.min_copies.max(1);
+        let min_copies = step.options.min_copies.max(1);
         let mut planner = FailoverPlanner { cluster, record, min_copies, seed, load: None };
         let mut full_objects = BTreeSet::new();
         for object in &record.objects {
@@ -272,7 +293,7 @@ impl Reconciler {
                 step.change_object(object, change);
             }
         }
-        *self.mailbox.full_objects.lock() = full_objects;
+        self.status.full_objects = full_objects;
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::migration::backing::BackingChange;
@@ -16,7 +15,7 @@ use stripefs_protocol::backing::{
 };
 use stripefs_protocol::metadata::{Erasures, WaitReason};
 use stripefs_protocol::storage::{CopyPriority, StorageError};
-use stripefs_rpc::{CallError, Lane};
+use stripefs_rpc::CallError;
 
 use super::fill_counts::CountState;
 use super::{Backoff, CallResult, Event, ObjectTracker, Reconciler, Step};
@@ -146,12 +145,6 @@ impl Reconciler {
         })
     }
 
-    /// Returns whether a client may still have a mutation in flight to a frozen object.
-    pub(super) fn has_frozen_lock(&self, record: &FileRecord) -> bool {
-        let generation = record.get_freeze_generation();
-        generation.is_some_and(|generation| self.controller.locks.has_older_lock(self.file, generation))
-    }
-
     pub(super) fn plan_backing_removal(&mut self, step: &mut Step) {
         let record = step.record;
         let are_frozen_objects_read = record.get_fill().is_some() && record.get_backing_copy().is_none();
@@ -211,14 +204,14 @@ impl Reconciler {
         let (record, is_admitted) = (step.record, self.admit_restore(step));
         let Some((fill, generation)) = record.get_fill().and_then(|fill| Some((fill, fill.swap_generation?)))
         else {
-            return *self.mailbox.fill_progress.lock() = Default::default();
+            return self.status.fill_progress = Default::default();
         };
         let trackers = record.list_current_objects().filter_map(|object| self.objects.get(&object.id));
         let (filled_bytes, total_bytes) = (
             trackers.map(|tracker| tracker.fill.status.stored_bytes).sum::<u64>(),
             record.estimate_fill_bytes(),
         );
-        self.mailbox.fill_progress.lock().record_bytes(step.now, filled_bytes.min(total_bytes), total_bytes);
+        self.status.fill_progress.record_bytes(step.now, filled_bytes.min(total_bytes), total_bytes);
         let unavailable_sources = list_unavailable_sources(step);
         // A new leader must learn how much of a paused fill's reservation is written.
         for object in record.list_current_objects() {
@@ -268,9 +261,8 @@ impl Reconciler {
                 duration: CALL_DURATION,
                 permits_inline: step.now < state.inline_end,
             };
-            let reply = step.controller.call_storage(primary.address, Lane::Control, call);
             let (object, epoch) = (object.id, object.get_epoch());
-            step.calls.push(reply.map(move |result| Event::Fill { object, epoch, result }).boxed());
+            step.call_storage(primary.address, call, move |result| Event::Fill { object, epoch, result });
         }
     }
 

@@ -4,12 +4,10 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
 use stripefs_controller_state::record::ObjectRecord;
 use stripefs_layout::{BootTime, Epoch, Generation};
 use stripefs_protocol::backing::{FillObject, FillStatus, MapBacking};
 use stripefs_protocol::storage::CopyPriority;
-use stripefs_rpc::Lane;
 
 use super::fill::CALL_DURATION;
 use super::generation::can_commit_generation;
@@ -47,9 +45,7 @@ impl CountState {
 }
 
 fn needs_map(step: &Step) -> bool {
-    step.record.get_fill().is_some()
-        && step.record.get_backed_bytes() > 0
-        && step.controller.get_cluster_version().is_current()
+    step.record.get_fill().is_some() && step.record.get_backed_bytes() > 0 && step.is_version_current
 }
 
 impl Reconciler {
@@ -75,8 +71,9 @@ impl Reconciler {
                     duration: Duration::ZERO,
                     permits_inline: false,
                 };
-                let reply = step.controller.call_storage(primary.address, Lane::Control, call);
-                step.calls.push(reply.map(CountResult::Measurement).map(create_event).boxed());
+                step.call_storage(primary.address, call, move |result| {
+                    create_event(CountResult::Measurement(result))
+                });
             }
             // A fill that ends with its first call needs no map.
             let start_time = *state.map_start_time.get_or_insert(step.now + CALL_DURATION);
@@ -87,8 +84,9 @@ impl Reconciler {
             {
                 state.is_mapping = true;
                 let call = MapBacking { primary, generation, offset: state.mapped_end };
-                let reply = step.controller.call_storage(primary.address, Lane::Control, call);
-                step.calls.push(reply.map(CountResult::Map).map(create_event).boxed());
+                step.call_storage(primary.address, call, move |result| {
+                    create_event(CountResult::Map(result))
+                });
             }
         }
     }

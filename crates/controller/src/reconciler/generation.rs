@@ -16,6 +16,7 @@ use stripefs_protocol::metadata::{MetadataError, estimate_stored_bytes};
 
 use super::configure::align_to_batch;
 use super::{Reconciler, Step};
+use crate::LayoutLocks;
 use crate::barrier_check::{BarrierCause, check_barrier};
 use crate::barrier_pause::BarrierTimer;
 use crate::conditions::Condition;
@@ -70,8 +71,7 @@ impl GenerationState {
 
 impl Reconciler {
     /// Revokes the locks on older generations, and returns whether the file has writers.
-    pub(super) fn exchange_lock_state(&mut self, record: &FileRecord) -> bool {
-        let locks = &self.controller.locks;
+    pub(super) fn exchange_lock_state(&mut self, locks: &dyn LayoutLocks, record: &FileRecord) -> bool {
         if std::mem::replace(&mut self.generation.revoked_generation, record.generation) < record.generation {
             locks.revoke_locks(self.file, record.generation);
         }
@@ -101,10 +101,9 @@ impl Reconciler {
         self.progress.committed_generation = self.progress.committed_generation.max(committed);
         // A sweep also voids the fragments in flight, which wait in the same queues as its calls.
         let is_sweeping = record.list_shards().any(|(_, shard)| shard.sync == Some(SyncReason::Sweep));
-        self.generation.barriers.record_state(
-            self.progress.committed_generation < record.generation || is_sweeping,
-            self.controller.runtime.get_boot_time(),
-        );
+        self.generation
+            .barriers
+            .record_state(self.progress.committed_generation < record.generation || is_sweeping, step.now);
         self.generation
             .write_ranges
             .retain(|range| !record.is_writable(range) || needs_groups(cluster, record, range));
@@ -188,7 +187,7 @@ impl Reconciler {
             self.generation.recounted_generation = Some(record.generation);
             step.changes.push(FileChange::BeginSeal);
         } else {
-            step.is_due(step.now + step.controller.options.seal_delay.max(TICK_INTERVAL));
+            step.is_due(step.now + step.options.seal_delay.max(TICK_INTERVAL));
         }
         can_seal
     }
@@ -243,10 +242,10 @@ impl Reconciler {
         }
         let idle_since = *state.idle_since.get_or_insert(step.now);
         // With writers, this polls in case a notification is lost.
-        let delay = step.controller.options.seal_delay.max(TICK_INTERVAL);
+        let delay = step.options.seal_delay.max(TICK_INTERVAL);
         let is_demanded = step.now < state.seal_demand_end && !step.has_writers && !state.has_write_demands();
         #[cfg(feature = "fault-injection")]
-        if step.controller.options.skips_seal_timer {
+        if step.options.skips_seal_timer {
             return;
         }
         if !can_seal {
@@ -266,22 +265,17 @@ pub(super) fn can_commit_generation(step: &Step) -> bool {
     })
 }
 
-fn record_pool_shortage(step: &Step) {
-    let min_copies = step.record.get_min_copy_count(step.controller.options.min_copies);
+fn record_pool_shortage(step: &mut Step) {
+    let min_copies = step.record.get_min_copy_count(step.options.min_copies);
     if let Some(pool) = &step.record.get_striping().placement.pool
         && !step.cluster.has_writable_domains(pool, min_copies.into())
     {
-        step.controller.conditions.report_condition(
-            Condition::PoolShortage(pool.clone()),
-            String::new(),
-            step.now,
-        );
+        step.report_condition(Condition::PoolShortage(pool.clone()), String::new());
     }
 }
 
 fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<Vec<FileChange>, MetadataError> {
-    let (record, min_copies) =
-        (step.record, step.record.get_min_copy_count(step.controller.options.min_copies));
+    let (record, min_copies) = (step.record, step.record.get_min_copy_count(step.options.min_copies));
     check_barrier(step.cluster, step.file, record, BarrierCause::Write)?;
     // A sealed file is cheaper to read, and a write to that object would wait anyway.
     let is_sealed = record.seal_state == SealState::Sealed || record.get_clean_copy().is_some();

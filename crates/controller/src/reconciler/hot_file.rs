@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::join_all;
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::command::object::{MemberChoice, ObjectChange, Reconfiguration};
@@ -18,7 +17,7 @@ use stripefs_protocol::metadata::{SlowdownBudget, WaitReason};
 use stripefs_protocol::storage::{CopyPriority, LoadCounters, MeasureLoad};
 use stripefs_rpc::Lane;
 
-use super::admission::Admission;
+use super::admission::WorkKind;
 use super::hot_shards::{plan_suspensions, record_shard_round};
 use super::migration::{list_source_targets, report_drain_blocker};
 use super::{Event, Reconciler, Step};
@@ -132,15 +131,16 @@ fn start_measurement(step: &mut Step) {
         .chain(shards)
         .map(|(replica, is_shard)| (replica.replica, MeasureLoad { replica, is_shard }))
         .collect();
-    let controller = step.controller.clone();
-    let measurement = async move {
-        let calls = requests.into_iter().map(async |(id, request)| {
-            let call = controller.call_storage(request.replica.address, Lane::Control, request);
-            Some((id, controller.runtime.run_with_timeout(ROUND_INTERVAL, call).await.ok()?.ok()?))
-        });
-        join_all(calls).await.into_iter().flatten().collect()
-    };
-    step.calls.push(measurement.map(Event::Load).boxed());
+    step.start_call(move |controller| {
+        let controller = controller.clone();
+        async move {
+            let calls = requests.into_iter().map(async |(id, request)| {
+                let call = controller.call_storage(request.replica.address, Lane::Control, request);
+                Some((id, controller.runtime.run_with_timeout(ROUND_INTERVAL, call).await.ok()?.ok()?))
+            });
+            Event::Load(join_all(calls).await.into_iter().flatten().collect())
+        }
+    });
 }
 
 /// Abandons the destinations on `target`, as a failover would, if targets that are not slow can replace them.
@@ -201,12 +201,8 @@ impl Reconciler {
         #[cfg(feature = "fault-injection")]
         if let Some((_, destination)) = list_moves(record).next()
             && state.policy.first_back_off_time.is_none()
-            && step.controller.options.random_back_off_interval.is_some_and(|interval| {
-                step.controller.runtime.get_random().is_multiple_of(if is_mirroring {
-                    interval
-                } else {
-                    4 * interval
-                })
+            && step.options.random_back_off_interval.is_some_and(|interval| {
+                step.random.is_multiple_of(if is_mirroring { interval } else { 4 * interval })
             })
         {
             state.policy.back_off(destination.target, 1.0, f64::INFINITY, step.now);
@@ -263,9 +259,10 @@ impl Reconciler {
             WaitReason::HotFile { server, slowdown_percent: (back_off.slowdown * 100.0) as u8, budget };
         let blocker = format!("migration {} waits because {reason}", migration.id);
         report_drain_blocker(step, &list_source_targets(record), &blocker);
-        (self.migration.admission, self.migration.last_progress) = (Admission::Unrequested, step.now);
+        self.admissions.release_slots(WorkKind::Migration);
+        self.migration.last_progress = step.now;
         let (policy, timeout) =
-            (self.migration.hot_file.get_deciding_policy(), step.controller.options.hot_file_timeout);
+            (self.migration.hot_file.get_deciding_policy(), step.options.hot_file_timeout);
         if policy.first_back_off_time.is_some_and(|time| step.now - time >= timeout) {
             return Some(MigrationChange::Abort {
                 id: migration.id,

@@ -2,7 +2,7 @@
 
 use stripefs_controller_state::record::SealState;
 
-use super::{Reconciler, Step};
+use super::{Action, Reconciler, Step};
 
 impl Reconciler {
     /// Panics if the file has work, but `step` leaves it no call, no timer and no reason to wait.
@@ -14,9 +14,12 @@ impl Reconciler {
             || record.migration.is_some()
             || record.has_backing_work()
             || step.first_queued_migration.is_some();
-        let has_call = !self.in_flight.is_empty() || !step.calls.is_empty() || !step.changes.is_empty();
-        let mailbox = &self.mailbox;
-        let wait_reasons = [&mailbox.wait_reason, &mailbox.job_wait_reason, &mailbox.restore_wait_reason];
+        let has_call = step.has_calls_in_flight
+            || step
+                .actions
+                .iter()
+                .any(|action| matches!(action, Action::Call(_) | Action::RequestSlots { .. }))
+            || !step.changes.is_empty();
         // The cluster map wakes the reconciler when one of these returns.
         let replicas =
             record.objects.iter().flat_map(|object| &object.replicas).map(|replica| replica.target);
@@ -24,7 +27,7 @@ impl Reconciler {
             .list_shards()
             .flat_map(|(_, shard)| shard.list_locations())
             .map(|location| location.target);
-        let has_reason = wait_reasons.iter().any(|reason| reason.lock().is_some())
+        let has_reason = !self.status.wait_reasons.is_empty()
             || self.find_fill_pause(step).is_some()
             || record.is_damaged()
             || record.objects.iter().any(|object| object.write_set.is_read_only())

@@ -1,6 +1,6 @@
 //! How requests and scans reach a file's reconciler, and learn of its progress.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,7 +9,8 @@ use stripefs_layout::{FileId, Generation, ObjectId, ServerId};
 use stripefs_protocol::metadata::{MetadataError, ProblemReport, RouteFailure, WaitReason};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
-use super::Reconciler;
+use super::WorkKind;
+use super::task::ReconcilerTask;
 use crate::Controller;
 use crate::scheduler::progress::ProgressMeter;
 
@@ -46,6 +47,29 @@ pub struct Progress {
     pub has_ended: bool,
 }
 
+/// What the last step reports about the file's background work.
+#[derive(Clone, Debug, Default)]
+pub struct WorkStatus {
+    pub migration_progress: ProgressMeter,
+    /// The server of each replica or shard that the running migration moves.
+    pub source_servers: Vec<ServerId>,
+    /// Of the running fill.
+    pub fill_progress: ProgressMeter,
+    /// The objects whose writes fail for lack of space, and that no other target can take.
+    pub full_objects: BTreeSet<ObjectId>,
+    /// A restripe reports under [`WorkKind::Migration`].
+    pub wait_reasons: BTreeMap<WorkKind, WaitReason>,
+}
+
+impl WorkStatus {
+    pub fn set_wait_reason(&mut self, kind: WorkKind, reason: Option<WaitReason>) {
+        match reason {
+            Some(reason) => self.wait_reasons.insert(kind, reason),
+            None => self.wait_reasons.remove(&kind),
+        };
+    }
+}
+
 #[derive(Default)]
 pub struct Inbox {
     pub demands: Vec<Demand>,
@@ -58,16 +82,7 @@ pub struct Mailbox {
     pub wake_signal: Notify,
     pub progress: Mutex<Progress>,
     pub progress_signal: Notify,
-    pub migration_progress: Mutex<ProgressMeter>,
-    /// The server of each replica or shard that the running migration moves.
-    pub source_servers: Mutex<Vec<ServerId>>,
-    /// Of the running fill.
-    pub fill_progress: Mutex<ProgressMeter>,
-    /// The objects whose writes fail for lack of space, and that no other target can take.
-    pub full_objects: Mutex<BTreeSet<ObjectId>>,
-    pub wait_reason: Mutex<Option<WaitReason>>,
-    pub job_wait_reason: Mutex<Option<WaitReason>>,
-    pub restore_wait_reason: Mutex<Option<WaitReason>>,
+    pub status: Mutex<WorkStatus>,
 }
 
 impl Mailbox {
@@ -102,7 +117,7 @@ impl Controller {
         drop((inbox, mailboxes));
         if is_new {
             self.spawn_task(|controller| {
-                Reconciler::new(controller, file, mailbox.clone(), permit).run_until_idle()
+                ReconcilerTask::new(controller, file, mailbox.clone(), permit).run_until_idle()
             });
         } else {
             mailbox.wake_signal.notify_one();

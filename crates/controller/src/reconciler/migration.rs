@@ -18,9 +18,9 @@ use stripefs_planning::moves::{has_missing_moves, is_small_file, plan_moves, pla
 use stripefs_planning::shard_moves::lacks_domains;
 use stripefs_protocol::metadata::{ServerState, WaitReason};
 
-use super::admission::Admission;
+use super::admission::WorkKind;
 use super::hot_file::HotFileState;
-use super::{Reconciler, Step};
+use super::{Action, Reconciler, Step};
 use crate::conditions::Condition;
 
 const MAX_RETRY_COUNT: u8 = 8;
@@ -41,7 +41,6 @@ const NO_DESTINATION: &str =
 pub struct MigrationState {
     /// The running migration at the previous step, and whether it had swapped.
     running: Option<(MigrationId, bool)>,
-    pub admission: Admission,
     pub hot_file: HotFileState,
     pub wait_reason: Option<WaitReason>,
     blocked_since: Option<BootTime>,
@@ -64,20 +63,21 @@ impl Reconciler {
         if let Some((id, has_swapped)) = previous
             && running.is_none_or(|running| running.0 != id)
         {
-            (state.admission, state.ended_count) = (Admission::Unrequested, state.ended_count + 1);
+            self.admissions.release_slots(WorkKind::Migration);
+            state.ended_count += 1;
             state.hot_file = HotFileState::default();
             state.next_drain_time = step.now + if has_swapped { Duration::ZERO } else { DRAIN_RETRY_DELAY };
-            *self.mailbox.migration_progress.lock() = Default::default();
+            self.status.migration_progress = Default::default();
             let copies = self.objects.values_mut().flat_map(|tracker| tracker.copies.values_mut());
             copies.for_each(|copy| copy.progress = Default::default());
         }
         if running.is_none() {
-            step.controller.migration_end.notify_waiters();
+            step.actions.push(Action::NotifyMigrationEnd);
         }
         let change = match &record.migration {
             None => self.plan_begin(step),
             Some(migration) if migration.swap_generation.is_none() => self.plan_next_phase(step, migration),
-            Some(_) => return self.migration.admission = Admission::Unrequested,
+            Some(_) => return self.admissions.release_slots(WorkKind::Migration),
         };
         if let Some(MigrationChange::Abort { id, reason }) = &change {
             tracing::warn!(file = %step.file, migration = %id, reason, "aborting a migration");
@@ -107,7 +107,7 @@ impl Reconciler {
             }
             let blocker = match self.plan_narrower_groups(step, RepackCause::Drain) {
                 Ok(true) => {
-                    self.migration.admission = Admission::Unrequested;
+                    self.admissions.release_slots(WorkKind::Migration);
                     return None;
                 }
                 result => result.err(),
@@ -127,7 +127,7 @@ impl Reconciler {
         let Some((id, intent)) =
             queued.filter(|(_, intent)| record.classify_intent(intent) == Operation::Move)
         else {
-            self.migration.admission = Admission::Unrequested;
+            self.admissions.release_slots(WorkKind::Migration);
             return None;
         };
         if matches!(&intent.kind, MigrationKind::Migrate(_))
@@ -137,8 +137,7 @@ impl Reconciler {
         }
         // A file without objects has no move that could fail.
         if record.objects.is_empty()
-            && let Err(reason) =
-                check_requested_pool(cluster, record, &intent, step.controller.options.min_copies)
+            && let Err(reason) = check_requested_pool(cluster, record, &intent, step.options.min_copies)
         {
             return Some(MigrationChange::Abort { id, reason });
         }
@@ -147,7 +146,7 @@ impl Reconciler {
         }
         let plan = plan_moves(cluster, record, &intent, &self.space.sizes, self.get_placement_seed(), &[]);
         if plan.awaits_space {
-            self.migration.admission = Admission::Unrequested;
+            self.admissions.release_slots(WorkKind::Migration);
             self.set_wait_reason(WaitReason::NoSpace);
             step.is_due(step.now + DRAIN_RETRY_DELAY);
             return None;
@@ -157,10 +156,9 @@ impl Reconciler {
             // A restart must not abort the whole queue. Nobody would request a return again.
             let is_return =
                 matches!(intent.kind, MigrationKind::Return(_)) && record.queued_migrations.len() == 1;
-            let timeout =
-                if is_return { step.controller.options.repair_grace_period } else { Duration::ZERO };
+            let timeout = if is_return { step.options.repair_grace_period } else { Duration::ZERO };
             if cluster.has_recent_outage(timeout.max(DESTINATION_TIMEOUT)) {
-                self.migration.admission = Admission::Unrequested;
+                self.admissions.release_slots(WorkKind::Migration);
                 self.set_wait_reason(WaitReason::NoDestination);
                 step.is_due(step.now + DRAIN_RETRY_DELAY);
                 return None;
@@ -230,7 +228,7 @@ impl Reconciler {
             .any(|object| object.write_set.is_read_only() && object.list_destinations().next().is_some())
         {
             // A mirror or swap epoch would take writes with too few copies. The failover abandons that destination.
-        } else if !step.is_due(step.controller.locks.get_generation_hold_end(step.file)) {
+        } else if !step.is_due(step.generation_hold_end) {
             // A swap would make a slow client start its calls again.
         } else if unmirrored.is_empty() && record.objects.iter().all(is_ready_to_swap) {
             // A new leader has no report of the copies that had ended.
@@ -243,7 +241,7 @@ impl Reconciler {
             && (record.is_immutable() || !self.migration.hot_file.awaits_verdict())
         {
             #[cfg(feature = "fault-injection")]
-            if step.controller.options.skips_swap_epoch_check {
+            if step.options.skips_swap_epoch_check {
                 return Some(MigrationChange::SwapWithoutEpochCheck(plan_swap(cluster, record)));
             }
             self.migration.last_progress = step.now;
@@ -293,11 +291,11 @@ impl Reconciler {
     }
 
     /// Returns the total.
-    fn publish_migration_bytes(&self, step: &Step) -> u64 {
+    fn publish_migration_bytes(&mut self, step: &Step) -> u64 {
         let (record, now) = (step.record, step.now);
         let sources =
             list_source_targets(record).into_iter().map(|target| step.cluster.get_server_id(target));
-        *self.mailbox.source_servers.lock() = sources.collect();
+        self.status.source_servers = sources.collect();
         let copies = self.objects.values().flat_map(|tracker| tracker.copies.values());
         let copies = copies.map(|copy| (copy.progress.copied_bytes, copy.progress.total_bytes));
         let shards =
@@ -308,7 +306,7 @@ impl Reconciler {
         let bytes = copies.chain(shards).fold((0_u64, 0_u64), |sum, (copied_bytes, total_bytes)| {
             (sum.0.saturating_add(copied_bytes), sum.1.saturating_add(total_bytes))
         });
-        self.mailbox.migration_progress.lock().record_bytes(now, bytes.0, bytes.1);
+        self.status.migration_progress.record_bytes(now, bytes.0, bytes.1);
         bytes.1
     }
 }
@@ -327,14 +325,10 @@ fn is_drain_cancelled(step: &Step, migration: &RunningMigration) -> bool {
         && sources.iter().all(|&source| step.cluster.get_server(source).record.state == ServerState::Active)
 }
 
-pub(super) fn report_drain_blocker(step: &Step, targets: &[TargetId], reason: &str) {
+pub(super) fn report_drain_blocker(step: &mut Step, targets: &[TargetId], reason: &str) {
     let cluster = step.cluster;
     for &target in targets.iter().filter(|&&target| cluster.is_draining(target)) {
         let blocker = format!("file {} cannot move: {reason}", step.file);
-        step.controller.conditions.report_condition(
-            Condition::DrainBlocked(cluster.get_server_id(target)),
-            blocker,
-            step.now,
-        );
+        step.report_condition(Condition::DrainBlocked(cluster.get_server_id(target)), blocker);
     }
 }

@@ -1,5 +1,6 @@
 //! Admits a file's next restripe, seals the file, and swaps its objects in the command that ends the seal.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use stripefs_controller_state::command::file::FileChange;
@@ -8,7 +9,7 @@ use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::migration::restripe::{Restripe, RestripePlan};
 use stripefs_controller_state::migration::selection::Decision;
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, SealState};
-use stripefs_layout::{BootTime, MigrationId};
+use stripefs_layout::{BootTime, MigrationId, ObjectId};
 use stripefs_planning::cluster::{HeadroomUse, TICK_INTERVAL};
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::restripe::{RestripeBlocker, plan_restripe};
@@ -16,8 +17,8 @@ use stripefs_planning::space::Reservations;
 use stripefs_protocol::metadata::{MigrationCause, WaitReason};
 use stripefs_protocol::storage::ObjectStatus;
 
-use super::admission::{Admission, build_request};
-use super::{Event, Reconciler, Step};
+use super::admission::{WorkKind, build_request};
+use super::{Reconciler, Step};
 
 /// Writers wait at most this long for the seal, and then run for as long before the next try.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,8 +29,6 @@ const MAX_REFUSAL_COUNT: u32 = 2;
 
 #[derive(Default)]
 pub struct RestripeState {
-    /// Held until the fill ends, pauses or stalls. A fill that resumes, also under a new leader, runs without slots.
-    pub admission: Admission,
     /// Since when no object of the fill can proceed.
     stall_time: Option<BootTime>,
     /// When the current try began to seal the file, and whether the file had writers.
@@ -41,6 +40,20 @@ pub struct RestripeState {
     /// What the fill of the last plan needs.
     pub reservations: Reservations,
     pub headroom_use: HeadroomUse,
+}
+
+/// Returns the file's size, and the longest range by which the appends to an object exceed it.
+fn measure_sealed_file(
+    record: &FileRecord,
+    statuses: &[&ObjectStatus],
+) -> (u64, Option<(ObjectId, Range<u64>)>) {
+    let size = statuses.iter().map(|status| status.attributes.size).fold(record.size, u64::max);
+    let overflows = record
+        .objects
+        .iter()
+        .zip(statuses)
+        .map(|(object, status)| (object.id, size..status.attributes.append_end));
+    (size, overflows.filter(|(_, range)| !range.is_empty()).max_by_key(|(_, range)| range.end))
 }
 
 impl Reconciler {
@@ -73,13 +86,15 @@ impl Reconciler {
                     awaits_space: true,
                     ..Default::default()
                 };
+                self.admissions.release_slots(WorkKind::Restripe);
                 step.is_due(self.restripe.next_try);
                 self.set_wait_reason(WaitReason::NoSpace);
                 return false;
             };
             tracing::warn!(file = %step.file, migration = %id, reason, "aborting a restripe");
             step.changes.push(FileChange::Migration(MigrationChange::Abort { id, reason }));
-            (self.restripe.seal, self.restripe.admission) = (None, Admission::Unrequested);
+            self.restripe.seal = None;
+            self.admissions.release_slots(WorkKind::Restripe);
             true
         })
     }
@@ -90,7 +105,7 @@ impl Reconciler {
         self.restripe.stall_time = (is_filling && !self.can_fill_proceed(step)).then_some(stall_time);
         let is_stalled = self.restripe.stall_time.is_some_and(|time| step.is_due(time + FILL_STALL_TIMEOUT));
         if !is_filling || is_stalled || self.find_fill_pause(step).is_some() {
-            self.restripe.admission = Admission::Unrequested;
+            self.admissions.release_slots(WorkKind::Restripe);
         }
         let error = self.objects.values().find_map(|tracker| tracker.fill.source_error.as_ref());
         if let Some(error) = error.filter(|_| is_filling) {
@@ -112,7 +127,7 @@ impl Reconciler {
         id: MigrationId,
         intent: &MigrationIntent,
     ) -> Result<bool, RestripeBlocker> {
-        let (cluster, record, min_copies) = (step.cluster, step.record, step.controller.options.min_copies);
+        let (cluster, record, min_copies) = (step.cluster, step.record, step.options.min_copies);
         let seed = hash_pair(self.seed, id.0);
         let object_sizes = self.space.sizes.clone();
         let create_plan =
@@ -136,15 +151,15 @@ impl Reconciler {
         }
         let (priority, state) = (self.get_fill_priority(intent), &mut self.restripe);
         state.awaits_space = false;
-        if state.admission.needs_request(priority) {
+        if self.admissions.needs_request(WorkKind::Restripe, priority) {
             // The size of an unsealed file is not known yet.
             let size = if record.is_immutable() { record.size } else { u64::MAX };
             let (_, plan) = create_plan((size, 0))?;
             let sources = record.objects.iter().map(|object| object.get_primary().target);
             let request = build_request(record, priority, sources.chain(plan.list_targets()));
-            state.admission.request_slots(step, request, self.scan_permit.as_ref(), Event::RestripeSlots);
+            self.admissions.request_slots(step, WorkKind::Restripe, request);
         }
-        if let Some(reason) = state.admission.get_wait_reason() {
+        if let Some(reason) = self.admissions.get_wait_reason(WorkKind::Restripe) {
             self.set_wait_reason(reason);
             return Ok(false);
         }
@@ -153,8 +168,7 @@ impl Reconciler {
                 return Ok(false);
             }
             let ready_time = *state.ready_time.get_or_insert(step.now);
-            let is_in_use =
-                step.has_writers || step.now < step.controller.locks.get_generation_hold_end(step.file);
+            let is_in_use = step.has_writers || step.now < step.generation_hold_end;
             if is_in_use && !step.is_due(self.generation.barriers.postpone_start(ready_time)) {
                 return Ok(false);
             }
@@ -165,15 +179,11 @@ impl Reconciler {
         };
         // A refused swap takes the end of the seal with it, for which readers wait.
         let is_refused = self.proposal_backoff.failure_count >= MAX_REFUSAL_COUNT;
-        if let Some(statuses) = self.list_sealed_statuses(step).filter(|_| !is_refused) {
-            let size = statuses.iter().map(|status| status.attributes.size).fold(record.size, u64::max);
+        if let Some(statuses) = self.list_sealed_statuses(record).filter(|_| !is_refused) {
+            let (size, overflow) = measure_sealed_file(record, &statuses);
             let ids = || record.objects.iter().map(|object| object.id);
-            let overflows =
-                ids().zip(&statuses).map(|(object, status)| (object, size..status.attributes.append_end));
-            let overflow =
-                overflows.filter(|(_, range)| !range.is_empty()).max_by_key(|(_, range)| range.end);
             // The swap then changes the size, and nothing has recalled the leases on a file that queued itself.
-            if overflow.is_some() && !step.controller.locks.recall_read_leases(step.file) {
+            if overflow.is_some() && !step.are_read_leases_recalled {
                 step.is_due(step.now + TICK_INTERVAL);
                 return Ok(true);
             }
@@ -205,9 +215,16 @@ impl Reconciler {
         Ok(true)
     }
 
-    /// Returns the status of each object in the current generation, if `step` leaves that one sealed.
-    fn list_sealed_statuses(&self, step: &Step) -> Option<Vec<&ObjectStatus>> {
-        let record = step.record;
+    /// Returns whether the next step needs `are_read_leases_recalled` for a swap that changes the file's size.
+    pub(super) fn needs_lease_recall(&self, record: &FileRecord) -> bool {
+        self.restripe.seal.is_some()
+            && self
+                .list_sealed_statuses(record)
+                .is_some_and(|statuses| measure_sealed_file(record, &statuses).1.is_some())
+    }
+
+    /// Returns the status of each object in the current generation, if `record` leaves that one sealed.
+    fn list_sealed_statuses(&self, record: &FileRecord) -> Option<Vec<&ObjectStatus>> {
         let statuses = record.objects.iter().map(|object| {
             let (generation, status) = self.objects.get(&object.id)?.configure.status.as_ref()?;
             (*generation == record.generation).then_some(status)

@@ -76,7 +76,7 @@ impl Reconciler {
             self.shards.next_sweep_time = None;
             return false;
         }
-        let mut interval = step.controller.options.sweep_interval;
+        let mut interval = step.options.sweep_interval;
         if step
             .record
             .list_shards()
@@ -97,8 +97,7 @@ impl Reconciler {
         let is_due = step.is_due(self.generation.barriers.postpone_start(*time));
         if is_due {
             // A sweep voids the chunks that a fill has in flight, so it could keep a slow fill from storing any.
-            let filled_bytes =
-                step.record.backing.as_ref().map(|_| self.mailbox.fill_progress.lock().copied_bytes);
+            let filled_bytes = step.record.backing.as_ref().map(|_| self.status.fill_progress.copied_bytes);
             let previous_bytes = std::mem::replace(&mut self.shards.filled_bytes_at_sweep, filled_bytes);
             let is_fill_stalled = filled_bytes.is_some() && filled_bytes == previous_bytes;
             self.shards.stalled_sweep_count =

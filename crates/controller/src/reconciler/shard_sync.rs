@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::FutureExt;
 use stripefs_controller_state::command::shard::FinishedSync;
 use stripefs_controller_state::record::{
     FileRecord, GroupRecord, ShardRecord, SyncReason, compute_coded_size,
@@ -16,9 +15,9 @@ use stripefs_protocol::coding::{ShardIdentity, SyncShard, SyncStatus};
 use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::metadata::ServerState;
 use stripefs_protocol::storage::{CopyPriority, StorageError};
-use stripefs_rpc::{CallError, Lane};
+use stripefs_rpc::CallError;
 
-use super::admission::{Admission, build_request};
+use super::admission::{WorkKind, build_request};
 use super::catch_up::CALL_DURATION;
 use super::{Backoff, CallResult, Event, Reconciler, Step};
 use crate::routes::{build_route, describe_group};
@@ -59,8 +58,6 @@ pub struct ShardTracker {
 #[derive(Default)]
 pub struct ShardState {
     pub trackers: BTreeMap<ShardId, ShardTracker>,
-    /// Held until the file's repairs have ended, so that files regain their redundancy one after another.
-    pub admission: Admission,
     /// Until then finished syncs wait for the others.
     pub batch_end_time: Option<BootTime>,
     pub next_sweep_time: Option<BootTime>,
@@ -183,16 +180,15 @@ impl Reconciler {
                 && !self.list_listable_objects(record, group, tracker).is_empty()
         };
         let repairs: Vec<_> = record.list_live_shards().filter(can_proceed).collect();
-        let admission = &mut self.shards.admission;
         let Some(rank) = repairs.iter().map(|(group, _)| choose_repair_rank(step, group)).min() else {
-            *admission = Admission::Unrequested;
+            self.admissions.release_slots(WorkKind::Repair);
             return false;
         };
-        if admission.needs_request(rank) {
+        if self.admissions.needs_request(WorkKind::Repair, rank) {
             let request = build_request(record, rank, repairs.iter().map(|(_, shard)| shard.location.target));
-            admission.request_slots(step, request, self.scan_permit.as_ref(), Event::RepairSlots);
+            self.admissions.request_slots(step, WorkKind::Repair, request);
         }
-        admission.is_admitted()
+        self.admissions.is_admitted(WorkKind::Repair)
     }
 
     /// Returns the unsynced objects whose primaries can list their references.
@@ -265,7 +261,7 @@ impl Reconciler {
                 }),
                 // A location that vanishes later takes the synced objects with it, so it needs a new sync.
                 create: is_first.then_some(step.last_epoch),
-                capability: step.controller.capability_key.sign_capability(
+                capability: step.capability_key.sign_capability(
                     step.file,
                     record.generation,
                     AccessMode::Read,
@@ -277,9 +273,8 @@ impl Reconciler {
                 duration: if is_first { Duration::ZERO } else { CALL_DURATION },
             };
             let address = cluster.get_server(shard.location.target).record.address;
-            let (reply, sync, shard) =
-                (step.controller.call_storage(address, Lane::Control, call), tracker.id, shard.id);
-            step.calls.push(reply.map(move |result| Event::Sync { shard, sync, result }).boxed());
+            let (sync, shard) = (tracker.id, shard.id);
+            step.call_storage(address, call, move |result| Event::Sync { shard, sync, result });
             self.shards.trackers.entry(shard).and_modify(|tracker| tracker.call_time = Some(step.now));
         }
     }

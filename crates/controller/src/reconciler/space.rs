@@ -19,7 +19,7 @@ use stripefs_planning::space::Reservations;
 use stripefs_protocol::metadata::FileError;
 
 use super::failure_reports::FailureKind;
-use super::{Reconciler, Step};
+use super::{Mailbox, Reconciler, Step};
 use crate::Controller;
 use crate::conditions::Condition;
 
@@ -71,9 +71,9 @@ impl Step<'_> {
     }
 
     /// Lets `status` name the reason for which the file stays degraded.
-    pub(super) fn report_repair_blocker(&self, reason: &str) {
+    pub(super) fn report_repair_blocker(&mut self, reason: &str) {
         let reason = format!("file {} cannot be rebuilt now: {reason}", self.file);
-        self.controller.conditions.report_condition(Condition::RepairBlocked, reason, self.now);
+        self.report_condition(Condition::RepairBlocked, reason);
     }
 
     /// Returns whether the account lacks the copies of earlier leaders or current usage, and schedules a step if so.
@@ -273,8 +273,14 @@ impl Reconciler {
 
     /// Publishes the file's reservations. Discards `changes` and returns false if another file has taken their space
     /// since they were planned. The caller must not hold the lock of the cluster map.
-    pub(super) fn update_reservations(&mut self, record: &FileRecord, changes: &mut Vec<FileChange>) -> bool {
-        let (controller, is_proposing) = (self.controller.clone(), self.is_proposing);
+    pub(super) fn update_reservations(
+        &mut self,
+        controller: &Controller,
+        mailbox: &Mailbox,
+        record: &FileRecord,
+        changes: &mut Vec<FileChange>,
+    ) -> bool {
+        let is_proposing = self.is_proposing;
         self.space.sizes.forget_freed_objects(record);
         self.space.proposal.take_if(|(revision, _)| !is_proposing || *revision != record.revision);
         let mut reservations = self.compute_reservations(record);
@@ -290,7 +296,7 @@ impl Reconciler {
             if self.has_restore_space() {
                 controller.replace_reservations(&mut cluster, self.file, &reservations);
                 self.space.published = Some(reservations.clone());
-                self.mailbox.wake_signal.notify_one();
+                mailbox.wake_signal.notify_one();
             } else {
                 reservations = Reservations::default();
             }
@@ -332,15 +338,19 @@ impl Reconciler {
 
     /// A failover cannot ask a dead primary for its size, so a replacement may turn out not to fit. It moves while
     /// that wastes little of what it stores.
-    pub(super) fn check_replacement_space(&mut self, object: &ObjectRecord, id: ReplicaId, now: BootTime) {
+    pub(super) fn check_replacement_space(
+        &mut self,
+        cluster: &ClusterMap,
+        object: &ObjectRecord,
+        id: ReplicaId,
+        now: BootTime,
+    ) {
         let Some(replica) = object.find_replica(id) else { return };
         let written_bytes = self.objects[&object.id].copies[&id].stored_bytes.unwrap_or(0);
         let is_nearly_empty =
             self.space.sizes.measured_bytes.get(&object.id).is_some_and(|&bytes| written_bytes < bytes / 4);
-        if is_nearly_empty
-            && self.controller.cluster.read().get_space(replica.target).get_unreserved_bytes() == 0
-        {
-            self.add_failure_report(object, id, FailureKind::Full, now);
+        if is_nearly_empty && cluster.get_space(replica.target).get_unreserved_bytes() == 0 {
+            self.add_failure_report(cluster, object, id, FailureKind::Full, now);
         }
     }
 }

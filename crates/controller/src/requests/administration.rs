@@ -232,8 +232,8 @@ impl Controller {
             | MigrationPhase::Filling
             | MigrationPhase::Reverting { .. } => {
                 let meter = self.mailboxes.lock().get(&record.file).map(|mailbox| match record.phase {
-                    MigrationPhase::Filling => *mailbox.fill_progress.lock(),
-                    _ => *mailbox.migration_progress.lock(),
+                    MigrationPhase::Filling => mailbox.status.lock().fill_progress,
+                    _ => mailbox.status.lock().migration_progress,
                 });
                 let meter = meter.unwrap_or_default();
                 (

@@ -173,7 +173,8 @@ impl Controller {
 
     fn build_grant(&self, request: &GetLayout, record: &FileRecord) -> LayoutGrant {
         let mailbox = self.mailboxes.lock().get(&request.file).cloned();
-        let full_objects = mailbox.map(|mailbox| mailbox.full_objects.lock().clone()).unwrap_or_default();
+        let full_objects =
+            mailbox.map(|mailbox| mailbox.status.lock().full_objects.clone()).unwrap_or_default();
         let cluster = self.cluster.read();
         let is_sealed = record.seal_state == SealState::Sealed;
         let mode = if is_sealed { AccessMode::Read } else { request.mode };

@@ -14,6 +14,7 @@ use stripefs_protocol::storage::CompareReplicas;
 use stripefs_rpc::Lane;
 
 use crate::Controller;
+use crate::reconciler::WorkKind;
 
 impl Controller {
     /// Counts a client's request to the metadata service. Migrations begin more slowly while there are any.
@@ -47,11 +48,12 @@ impl Controller {
     ) -> Result<Option<WaitReason>, StoreError> {
         let get_published = || {
             let mailbox = self.mailboxes.lock().get(&report.file)?.clone();
-            match report.intent.kind {
-                MigrationKind::Job(_) => mailbox.job_wait_reason.lock().clone(),
-                MigrationKind::Restore => mailbox.restore_wait_reason.lock().clone(),
-                _ => mailbox.wait_reason.lock().clone(),
-            }
+            let kind = match report.intent.kind {
+                MigrationKind::Job(_) => WorkKind::Job,
+                MigrationKind::Restore => WorkKind::Restore,
+                _ => WorkKind::Migration,
+            };
+            mailbox.status.lock().wait_reasons.get(&kind).cloned()
         };
         let pause = find_pause(&report.intent, counters.are_migrations_paused);
         Ok(match report.phase {

@@ -93,9 +93,10 @@ impl Controller {
         if !remainders.is_empty() {
             let mailboxes: Vec<_> = self.mailboxes.lock().values().cloned().collect();
             for mailbox in mailboxes {
-                let copied_bytes = mailbox.migration_progress.lock().copied_bytes;
-                let sources = mailbox.source_servers.lock();
-                for server in sources.iter() {
+                let status = mailbox.status.lock();
+                let (copied_bytes, sources) =
+                    (status.migration_progress.copied_bytes, &status.source_servers);
+                for server in sources {
                     remainders.entry(*server).and_modify(|remainder| {
                         remainder.bytes = remainder.bytes.saturating_sub(copied_bytes / sources.len() as u64)
                     });

@@ -1,6 +1,7 @@
 //! Saves the history of a provisional epoch before it serves reads, and passes it to later epochs.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -12,22 +13,38 @@ use stripefs_controller_state::record::{AccessMode, ObjectRecord};
 use stripefs_protocol::storage::{Configure, ObjectStatus, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
+use crate::Controller;
 use crate::controller::convert_store_error;
 use crate::history_budget::MAX_SAVED_BYTES;
-use crate::reconciler::{CallResult, Step};
+use crate::reconciler::CallResult;
+
+/// What an object's record says about its saved history.
+pub(super) struct HistoryState {
+    is_provisional: bool,
+    is_activated: bool,
+    may_have_saved_history: bool,
+}
+
+impl HistoryState {
+    pub(super) fn new(object: &ObjectRecord) -> Self {
+        Self {
+            is_provisional: object.write_set.mode == AccessMode::Provisional,
+            is_activated: object.is_activated,
+            may_have_saved_history: object.may_have_saved_history(),
+        }
+    }
+}
 
 /// Sets the fields of `call` that concern the saved history, and sends it.
 pub(super) fn send_configure(
-    step: &Step,
-    object: &ObjectRecord,
+    controller: &Arc<Controller>,
+    HistoryState { is_provisional, is_activated, may_have_saved_history }: HistoryState,
     address: SocketAddr,
     mut call: Configure,
 ) -> BoxFuture<'static, CallResult<ObjectStatus>> {
-    let (controller, file, id, epoch) = (step.controller.clone(), step.file, object.id, object.get_epoch());
-    let (is_provisional, is_activated) =
-        (object.write_set.mode == AccessMode::Provisional, object.is_activated);
-    let saved_epoch = if object.may_have_saved_history() {
-        // `read_state` would deadlock, since the step holds the lock of the cluster map.
+    let (identity, epoch) = (&call.configuration.identity, call.configuration.epoch);
+    let (controller, file, id) = (controller.clone(), identity.file, identity.object);
+    let saved_epoch = if may_have_saved_history {
         find_saved_epoch(&*controller.get_view(), id).map_err(convert_store_error)
     } else {
         Ok(None)
