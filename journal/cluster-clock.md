@@ -55,3 +55,5 @@ A write also stays hidden if one of the file's objects is unreachable from a ste
 That tester also restarted all replicas with wall clocks that were 8 s behind. Times went back by 2 s, the age of the record, and some writes kept the change time. In a rolling restart,
 a replica that was 5 s behind led just after its start, and times went back by 4.9 s (`times_advance_after_a_restart_of_a_leader_whose_clock_is_behind`). Adding the 10 s of that interval after each restart
 was not built: with a correct clock, it would put times into the future for half an hour.
+
+In three of five steps forward by an hour, the tester saw a write just afterwards keep the change time. Its mount had not yet had a renewal. No fix was built.
