@@ -65,7 +65,7 @@ pub struct Controller {
     pub(crate) capability_key: CapabilityKey,
     pub(crate) options: ControllerOptions,
     /// A copy of the stored row, which may lag behind it.
-    pub(crate) cluster_version: tokio::sync::watch::Sender<ClusterVersion>,
+    pub(crate) cluster_version: RwLock<ClusterVersion>,
     pub(crate) cluster: RwLock<ClusterMap>,
     /// One for each file that has a reconciler.
     pub(crate) mailboxes: Mutex<BTreeMap<FileId, Arc<Mailbox>>>,
@@ -125,7 +125,7 @@ impl Controller {
         let tier = TIER.get_row(&*store.get_view(), &())?;
         let cluster_version = stripefs_controller_state::get_cluster_version(&*store.get_view())?;
         let controller = Arc::new(Self {
-            cluster_version: tokio::sync::watch::Sender::new(cluster_version),
+            cluster_version: RwLock::new(cluster_version),
             runtime,
             transport,
             store,
@@ -168,12 +168,12 @@ impl Controller {
     }
 
     pub fn get_cluster_version(&self) -> ClusterVersion {
-        *self.cluster_version.borrow()
+        *self.cluster_version.read()
     }
 
     /// Opens the gate, once the applied state has the current version.
     pub fn record_finalization(&self) {
-        self.cluster_version.send_replace(ClusterVersion::CURRENT);
+        *self.cluster_version.write() = ClusterVersion::CURRENT;
         self.announce_topology_change();
     }
 

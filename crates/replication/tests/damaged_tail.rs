@@ -20,6 +20,7 @@ fn get_member(index: usize) -> Member {
 fn create_replica(index: usize, tail: Option<&[Payload]>) -> Replica<()> {
     let mut state = ReplicaState::new(Default::default());
     state.activated_epoch = Epoch(tail.is_some().into());
+    state.fenced_epoch = state.activated_epoch;
     for (data, sequence) in tail.into_iter().flatten().zip(1..) {
         let version = Version { epoch: Epoch(1), sequence: Sequence(sequence) };
         let mutation = Mutation::Write { offset: 0, data: data.clone().into() };

@@ -4,19 +4,19 @@ use stripefs_layout::ClusterVersion;
 use stripefs_protocol::metadata::{CommittedVersion, ReportServerVersion};
 use stripefs_protocol::timing::{SERVER_VERSION_REPORT_INTERVAL, SILENCE_TIMEOUT};
 use stripefs_rpc::MetadataClient;
-use tokio::sync::watch;
+use tokio::sync::SetOnce;
 
 use crate::node::Node;
 use crate::target::Target;
 
 pub(crate) struct VersionLink {
     incarnation: u64,
-    cluster_version: watch::Sender<ClusterVersion>,
+    finalization: SetOnce<()>,
 }
 
 impl VersionLink {
     pub fn new(incarnation: u64) -> Self {
-        Self { incarnation, cluster_version: watch::Sender::default() }
+        Self { incarnation, finalization: SetOnce::new() }
     }
 
     /// Returns `None` if the leader is of the previous release, or has not answered within `timeout`.
@@ -27,7 +27,9 @@ impl VersionLink {
     ) -> Option<CommittedVersion> {
         let report = ReportServerVersion { incarnation: self.incarnation, version: ClusterVersion::CURRENT };
         let committed = metadata.call(report, timeout).await.ok()?;
-        self.cluster_version.send_modify(|known| *known = committed.version.max(*known));
+        if committed.version.is_current() {
+            _ = self.finalization.set(());
+        }
         Some(committed)
     }
 }
@@ -35,7 +37,7 @@ impl VersionLink {
 impl Node {
     /// The gate for sending. [`stripefs_engine::Store::get_format_version`] is the one for storing.
     pub fn get_cluster_version(&self) -> ClusterVersion {
-        *self.version_link.cluster_version.borrow()
+        self.version_link.finalization.get().map_or(ClusterVersion::PREVIOUS, |()| ClusterVersion::CURRENT)
     }
 
     pub async fn report_until_finalized(&self) {
@@ -49,7 +51,7 @@ impl Node {
 
 /// Runs for each target, so that a hung disk delays no other. A failure has failed the target.
 pub(crate) async fn raise_format_after_finalization(target: std::sync::Arc<Target>) {
-    _ = target.node.version_link.cluster_version.subscribe().wait_for(|version| version.is_current()).await;
+    target.node.version_link.finalization.wait().await;
     let store = target.store.clone();
     if !store.get_format_version().is_current() {
         _ = target.node.runtime.run_blocking(move || store.raise_format_version()).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use stripefs_layout::ClusterVersion;
 use stripefs_protocol::metadata::ReportClientVersion;
 use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 
 use super::Session;
 use crate::context::Context;
@@ -17,12 +17,15 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) struct VersionLink {
     cluster_version: parking_lot::Mutex<ClusterVersion>,
     /// Of the last renewal.
-    leader_term: watch::Sender<u64>,
+    leader_term: parking_lot::Mutex<u64>,
+    term_change: Notify,
 }
 
 impl VersionLink {
     pub(crate) fn record_leader_term(&self, term: u64) {
-        self.leader_term.send_if_modified(|known| std::mem::replace(known, term) != term);
+        if std::mem::replace(&mut *self.leader_term.lock(), term) != term {
+            self.term_change.notify_one();
+        }
     }
 }
 
@@ -34,9 +37,8 @@ impl Context {
 
     pub(super) async fn report_version(&self, session: &Session) -> ! {
         let link = &self.sessions.version_link;
-        let mut leader_term = link.leader_term.subscribe();
         loop {
-            let mut reported_term = *leader_term.borrow();
+            let mut reported_term = *link.leader_term.lock();
             let report = ReportClientVersion {
                 session: session.id,
                 client: self.id,
@@ -47,7 +49,11 @@ impl Context {
                 let mut known = link.cluster_version.lock();
                 (*known, reported_term) = (committed.version.max(*known), committed.leader_term);
             }
-            let next_leader = async { drop(leader_term.wait_for(|term| *term > reported_term).await) };
+            let next_leader = async {
+                while *link.leader_term.lock() <= reported_term {
+                    link.term_change.notified().await;
+                }
+            };
             if reply.is_ok() && self.get_cluster_version().is_current() {
                 next_leader.await;
             } else {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use stripefs_consensus::ReplicatedStore;
 use stripefs_layout::{BootTime, Timestamp};
 use stripefs_runtime::Runtime;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 
 use super::Leader;
 use crate::state::Change;
@@ -80,7 +80,8 @@ impl ClockObserver {
         ClusterClock {
             runtime: runtime.clone(),
             reading: Mutex::new(Reading { time, boot_time }),
-            pending_step_count: watch::Sender::new(has_pending_resets.into()),
+            pending_step_count: Mutex::new(has_pending_resets.into()),
+            step_signal: Notify::new(),
         }
     }
 }
@@ -90,7 +91,8 @@ pub(super) struct ClusterClock {
     runtime: Runtime,
     reading: Mutex<Reading>,
     /// The steps back since the times of all unsealed files were last reset.
-    pub pending_step_count: watch::Sender<u64>,
+    pub pending_step_count: Mutex<u64>,
+    pub step_signal: Notify,
 }
 
 impl ClusterClock {
@@ -107,7 +109,8 @@ impl ClusterClock {
     fn step_back(&self) {
         let mut reading = self.reading.lock();
         *reading = Reading { time: self.runtime.get_wall_time(), boot_time: self.runtime.get_boot_time() };
-        self.pending_step_count.send_modify(|count| *count += 1);
+        *self.pending_step_count.lock() += 1;
+        self.step_signal.notify_one();
     }
 }
 
@@ -142,7 +145,7 @@ impl Leader {
         loop {
             let commit_record = || async {
                 let (time, boot_time) = (self.clock.get_time(), self.runtime.get_boot_time());
-                let has_pending_resets = *self.clock.pending_step_count.borrow() > 0;
+                let has_pending_resets = *self.clock.pending_step_count.lock() > 0;
                 let record = ClockRecord { time, has_pending_resets };
                 self.commit_change::<()>(Change::RecordClock(record)).await?;
                 Ok((Reading { time, boot_time }, has_pending_resets))
@@ -154,7 +157,7 @@ impl Leader {
                 let expected_time = recorded.time + (now - recorded.boot_time);
                 now - recorded.boot_time < RECORD_INTERVAL
                     && (time - expected_time).max(expected_time - time) < POLL_INTERVAL
-                    && has_pending_resets == (*self.clock.pending_step_count.borrow() > 0)
+                    && has_pending_resets == (*self.clock.pending_step_count.lock() > 0)
             };
             while is_record_current() {
                 self.runtime.sleep(POLL_INTERVAL).await;

@@ -60,17 +60,19 @@ impl Leader {
         let step_count = &self.clock.pending_step_count;
         let mut pending_resets = Vec::new();
         loop {
-            drop(step_count.subscribe().wait_for(|count| *count > 0).await);
-            let listed_count = *step_count.borrow();
+            while *step_count.lock() == 0 {
+                self.clock.step_signal.notified().await;
+            }
+            let listed_count = *step_count.lock();
             let files =
                 self.retry_until_success("listing unsealed files", || self.list_unsealed_files()).await;
             pending_resets.extend(files.into_iter().map(|file| PendingReset { file, had_writer: false }));
-            while *step_count.borrow() == listed_count {
+            while *step_count.lock() == listed_count {
                 let attempts = stream::iter(pending_resets).map(|reset| self.attempt_reset(reset));
                 let remaining = attempts.buffered(MAX_CONCURRENT_RESET_COUNT).filter_map(std::future::ready);
                 pending_resets = remaining.collect().await;
                 if pending_resets.is_empty() {
-                    step_count.send_modify(|count| *count -= listed_count);
+                    *step_count.lock() -= listed_count;
                     break;
                 }
                 self.runtime.sleep(RETRY_INTERVAL).await;

@@ -106,11 +106,14 @@ fn calls_on_a_file_without_any_copy_fail_and_it_can_be_deleted() {
     let results = [
         handle.read_exact_at(&mut [0], 0),
         handle.write_all_at(b"x", 0),
-        std::fs::metadata(&path).map(drop),
         std::fs::read(&path).map(drop),
         handle.set_len(1),
     ];
-    assert_eq!(results.map(|result| result.unwrap_err().raw_os_error()), [Some(libc::EIO); 5]);
+    assert_eq!(results.map(|result| result.unwrap_err().raw_os_error()), [Some(libc::EIO); 4]);
+    // The size is unknown, so it includes one unreadable byte. A size of zero would pass for an intact file.
+    wait_until("the loss is committed", || std::fs::metadata(&path).is_ok());
+    assert_eq!(std::fs::metadata(&path).unwrap().len(), 1);
+    assert_eq!(std::fs::read(&path).unwrap_err().raw_os_error(), Some(libc::EIO));
     wait_until("the file is reported", || cluster.list_health_codes().contains(&"DATA_DAMAGED".into()));
     assert_contains(&cluster.run_command("status"), "/file");
     drop(handle);

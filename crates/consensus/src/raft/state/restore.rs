@@ -83,7 +83,12 @@ impl StateBuilder {
                 (Some(leader_id.node_id), Some(Vote { leader_id, committed: false }));
         }))?;
         storage.state.get_view().checkpoint.tree.replace_with(&path)?;
+        let directory = storage.directory.clone();
         storage.close();
+        // The deletion of the replaced tree keeps the directory locked.
+        while Arc::strong_count(&directory) > 1 {
+            std::thread::sleep(COMPACTION_POLL_INTERVAL);
+        }
         Ok(())
     }
 }
