@@ -18,6 +18,8 @@ pub enum FileOutcome {
 pub(super) enum ObjectState {
     /// Every member of each newest write set was found.
     Current,
+    /// The same, but the cluster has continued without the disk of one, so the file may have left these objects.
+    Bypassed,
     /// A member is absent, because its disk is lost or it was not created yet.
     Degraded,
     /// The same, and the remaining members have not committed the record's generation.
@@ -80,7 +82,7 @@ impl Findings {
         match (self.copy, self.objects) {
             (C::None | C::Missing | C::Backing, _) => Source::Record,
             (_, O::Absent | O::Uncreated) | (C::Newer, _) => Source::Copy,
-            (C::Older, _) | (_, O::Current) | (C::Same, O::Degraded) => Source::Record,
+            (C::Older, _) | (_, O::Current | O::Bypassed) | (C::Same, O::Degraded) => Source::Record,
             _ if self.is_copy_unreadable => Source::Record,
             (C::Same | C::Unordered, _) => Source::Copy,
         }
@@ -101,8 +103,8 @@ impl Findings {
             _ if reads_only_copy && (can_hide_data || self.lacks_copy_update) => Outdated,
             _ if reads_only_copy => Rebuilt,
             (_, O::Current) => Rebuilt,
-            (_, O::Degraded | O::Lagging) if can_hide_data => Outdated,
-            (_, O::Degraded | O::Lagging) => Rebuilt,
+            (_, O::Bypassed | O::Degraded | O::Lagging) if can_hide_data => Outdated,
+            (_, O::Bypassed | O::Degraded | O::Lagging) => Rebuilt,
             (_, O::Superseded) => Outdated,
             (_, O::Incomplete | O::Uncreated) => Damaged,
             (_, O::Absent | O::Unallocated) if can_hide_data => Damaged,
@@ -121,6 +123,7 @@ mod tests {
     fn list_all_findings() -> impl Iterator<Item = Findings> {
         let objects = [
             O::Current,
+            O::Bypassed,
             O::Degraded,
             O::Lagging,
             O::Superseded,

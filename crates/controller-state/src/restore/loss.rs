@@ -48,6 +48,8 @@ pub struct RestoredDisks {
     pub(super) server_count: u32,
     /// The targets that have reported, and have their ID of the earlier cluster.
     pub(super) present_targets: BTreeSet<TargetId>,
+    /// Those of them that an earlier restore has lacked, or that were out of service and had lost all references.
+    pub(super) bypassed_targets: BTreeSet<TargetId>,
     /// The targets that were lost before the backup and never rebuilt, in other domains than those above.
     pub(super) earlier_losses: BTreeMap<TargetId, FailureDomain>,
     /// They include the placeholder target of each earlier restore.
@@ -98,6 +100,10 @@ impl DiskLoss<'_> {
 
     pub fn has_reported(&self, target: TargetId) -> bool {
         self.disks.present_targets.contains(&target)
+    }
+
+    pub fn is_bypassed(&self, target: TargetId) -> bool {
+        self.disks.bypassed_targets.contains(&target)
     }
 
     pub fn use_placeholder_target(&self, transaction: &mut dyn Transaction) -> TargetId {

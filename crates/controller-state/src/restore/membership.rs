@@ -183,6 +183,19 @@ impl Membership {
         !absent_targets.is_empty() && absent_targets.into_iter().all(|id| summary.is_target_rebuilt(id))
     }
 
+    /// Runs after all reports are added.
+    fn find_bypassed_targets(&self, reports: &[ServerReport]) -> BTreeSet<TargetId> {
+        let disks = reports.iter().flat_map(|report| report.request.server.disks.iter().zip(&report.hints));
+        let last_restore = disks.clone().filter_map(|(_, hints)| hints.ancestry.get_last_restore()).max();
+        let summary = find_newest_membership(reports);
+        let targets = disks.filter_map(|((identity, _), hints)| {
+            let target = *self.disks.targets.get(&identity.disk)?;
+            let is_rebuilt = summary.is_some_and(|summary| summary.is_target_rebuilt(target));
+            (is_rebuilt || hints.ancestry.get_last_restore() < last_restore).then_some(target)
+        });
+        targets.collect()
+    }
+
     /// Renames the outdated domains of absent servers, because a repeated restore reads the summary of this state.
     fn separate_absent_domains(&mut self, reports: &[ServerReport], summary: &MembershipSummary) {
         let mut last_domains = BTreeMap::<_, BTreeSet<_>>::new();
@@ -273,6 +286,7 @@ pub fn restore_membership(
     };
     reports.iter().try_for_each(|report| membership.add_report(transaction, report))?;
     membership.count_losses(reports, absent);
+    membership.disks.bypassed_targets = membership.find_bypassed_targets(reports);
     if let Some(summary) = summary {
         membership.separate_absent_domains(reports, summary);
     }

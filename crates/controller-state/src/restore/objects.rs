@@ -146,7 +146,8 @@ impl FoundObject<'_> {
         } else if self.may_be_outdated(evidence, loss) {
             ObjectState::Superseded
         } else if self.list_absent_members(evidence).next().is_none() {
-            ObjectState::Current
+            let is_bypassed = self.list_members().any(|(_, target)| loss.is_bypassed(*target));
+            if is_bypassed { ObjectState::Bypassed } else { ObjectState::Current }
         } else if self.is_older_than(record.confirmed_generation) && !self.is_omitted_by_branch(record) {
             ObjectState::Superseded
         } else if self.is_older_than(record.generation) {
@@ -169,10 +170,13 @@ impl FoundObject<'_> {
             || self.list_absent_members(evidence).any(|target| loss.can_hide_objects || !is_explained(target))
     }
 
+    fn list_members(&self) -> impl Iterator<Item = &(ReplicaId, TargetId)> {
+        self.get_newest_history().into_iter().flat_map(|newest| &newest.write_set)
+    }
+
     /// Returns the target of each member of the newest write set that was not found.
     fn list_absent_members(&self, evidence: &FileEvidence) -> impl Iterator<Item = TargetId> {
-        let members = self.get_newest_history().into_iter().flat_map(|newest| &newest.write_set);
-        members.filter(|(replica, _)| !evidence.has_replica(*replica)).map(|(_, target)| *target)
+        self.list_members().filter(|(replica, _)| !evidence.has_replica(*replica)).map(|(_, target)| *target)
     }
 
     /// Returns whether the history ends in an earlier generation. That of a new object has none yet.

@@ -17,6 +17,49 @@ fn returned_replicas_replace_the_old_copy_that_an_earlier_restore_has_read() {
     model.verify_files(cluster, &cluster.restore_metadata("backups", 0..4, 0));
 }
 
+/// `bypass_servers` makes the cluster continue without servers 2 and 3, and returns the path of `file`.
+fn check_bypassed_replicas(bypass_servers: impl Fn(&TestCluster, &Model) -> PathBuf) {
+    let (cluster, mut model) = (&TestCluster::start(4, 1), Model::default());
+    model.create_file(cluster, "file", "-c 1 -o 2,3", KIB);
+    model.create_file(cluster, "intact", "-c 1 -o 0,1", KIB);
+    cluster.run_command("archive mnt/0/file");
+    cluster.run_command("metadata backup backups");
+    let path = bypass_servers(cluster, &model);
+    fs::write(&path, "new content").unwrap();
+    cluster.release_files(path.to_str().unwrap());
+    wait_until("the file's replicas are deleted", || {
+        let data = &cluster.query_json("status")["data"];
+        data["object_count"] == 1 && data["retired_replica_count"] == 0
+    });
+    wait_for_labels(cluster, 0, 3);
+    let report = cluster.restore_metadata("backups --lost-tier", 0..4, 3);
+    assert_eq!(model.find_entry(&report, "file")["state"], "outdated");
+    model.0.remove("file");
+    model.verify_files(cluster, &report);
+}
+
+#[test]
+fn replicas_that_an_earlier_restore_has_lacked_are_outdated_without_the_tier() {
+    check_bypassed_replicas(|cluster, model| {
+        model.get_path(cluster, &cluster.restore_metadata(LOST, 0..2, 3), "file")
+    });
+}
+
+#[test]
+fn replicas_of_removed_servers_are_outdated_without_the_tier() {
+    check_bypassed_replicas(|cluster, _| {
+        let servers = [2, 3].map(NodeName::for_storage);
+        cluster.kill_nodes(&servers).unwrap();
+        cluster.run_command("server remove --force storage-2 storage-3");
+        for server in servers {
+            // The marker keeps a local cluster from starting the server.
+            fs::remove_file(cluster.get_node_directory(server).join("removed")).unwrap();
+        }
+        cluster.run_command("release mnt/0/file");
+        cluster.get_path(0, "file")
+    });
+}
+
 #[test]
 fn a_later_backup_keeps_lost_data_unreadable_and_refuses_the_servers_that_have_it() {
     let (cluster, mut model) = (&TestCluster::start(4, 1), Model::default());
