@@ -42,8 +42,10 @@ up to two servers or the tier. What was absent then returns for a repeated resto
 ## Limits
 
 - A release and an unlink look alike until the copy is deleted. A file whose unlink was that far returns with its copy's content, and the model accepts that.
+  [A dirty copy is deleted first](bugs/unlinked_file_returns_with_old_content.md), unless the tier fails.
 - A file that one restore has listed can stay `outdated` in the next ones. The model requires its exact content in the
   first repetition, unless the restored cluster has continued from an older one. Later restores of the same backup can select either history, and list the file.
 - Complete replicas that no record references look current if the tier is lost. Outside of a restored branch, that takes a release and a truncate that
   none of their servers has heard of, a restore, and then a second one of the same backup. This comes from reading; no seed has shown it.
+  A removal of their servers, or a restore without them, [did show it](bugs/restore_trusts_bypassed_replicas.md), and is fixed.
 - The simulator does not move the tier, corrupt manifests, or write between a restore with a loss and its repetition.

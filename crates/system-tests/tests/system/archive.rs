@@ -264,6 +264,26 @@ async fn a_release_is_refused_while_an_append_is_incomplete() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_dirty_copy_is_deleted_before_its_file_unless_the_tier_fails() {
+    for error_percent in [0, 100] {
+        let fixture = Fixture::start().await;
+        fixture.run_action(ArchiveAction::Archive).await.unwrap();
+        fixture.file.write_at(0, create_data(2, 1)).await.unwrap();
+        fixture.file.close().await.unwrap();
+        fixture.cluster.tier.set_faults(TierFaults { error_percent, ..TierFaults::default() });
+        fixture.client.unlink_file(ROOT, FileId::ROOT, b"file").await.unwrap();
+        let unlink_time = Instant::now();
+        while fixture.client.get_archive_state(fixture.file.get_id()).await.is_ok() {
+            assert!(unlink_time.elapsed() < Duration::from_secs(3), "the file is not deleted");
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!(fixture.list_objects().is_empty(), error_percent == 0);
+        fixture.cluster.tier.set_faults(TierFaults::default());
+        wait_until("the copy is deleted", async || fixture.list_objects().is_empty()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_late_write_to_a_deleted_copy_is_collected_but_no_other_object() {
     let fixture = Fixture::start().await;
     fixture.run_action(ArchiveAction::Archive).await.unwrap();
