@@ -28,6 +28,8 @@ use crate::reconciler::Demand;
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_RESCAN_DELAY: Duration = Duration::from_millis(250);
 const MAX_RESCAN_DELAY: Duration = Duration::from_secs(5);
+/// Only the leader that has retired a replica knows its size. This covers any deficit.
+const UNKNOWN_RETIRED_BYTES: u64 = 1 << 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
@@ -49,6 +51,7 @@ struct Schedule {
 /// Runs each job that a target needs in a task of its own, so that a slow target delays no other.
 pub async fn supervise_targets(controller: Arc<Controller>) {
     let schedule = Arc::new(Mutex::new(Schedule::default()));
+    log_failure("count earlier retired replicas", count_earlier_retirements(&controller).await);
     loop {
         let topology_change = controller.topology_change.notified();
         let jobs = list_jobs(&controller, &schedule).await;
@@ -59,6 +62,22 @@ pub async fn supervise_targets(controller: Arc<Controller>) {
         }
         _ = controller.runtime.run_with_timeout(SUPERVISION_INTERVAL, topology_change).await;
     }
+}
+
+/// Adds the retired replicas of earlier leaders to the pending frees.
+async fn count_earlier_retirements(controller: &Arc<Controller>) -> Result<(), MetadataError> {
+    let reader = controller.clone();
+    controller
+        .read_state_in_background(move |view, counters| {
+            let targets = Vec::from_iter(reader.cluster.read().targets.keys().copied());
+            for target in targets.into_iter().filter(|_| counters.retired_replica_count > 0) {
+                if !RETIRED_REPLICAS.scan_rows(view, &target, None, 1)?.is_empty() {
+                    reader.cluster.write().add_retired_bytes(target, UNKNOWN_RETIRED_BYTES);
+                }
+            }
+            Ok(())
+        })
+        .await
 }
 
 async fn list_jobs(

@@ -12,4 +12,5 @@ mod status;
 mod stop_check;
 mod striping;
 mod totals;
+mod truncated_files;
 pub(crate) mod unlinked_files;

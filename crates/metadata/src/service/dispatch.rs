@@ -398,6 +398,10 @@ impl Leader {
             old_inode = self.read_applied_rows(move |view| namespace::get_inode(view, file)).await.ok();
         }
         let changes_permissions = request.changes.mode.is_some() || old_inode.is_some();
+        let frees = match request.changes.size {
+            Some(size) => Box::pin(self.controller.estimate_truncate(file, size)).await,
+            None => Vec::new(),
+        };
         let truncate_batch = match truncating_client {
             Some(_) => Box::pin(self.stop_other_writers(file, request.id)).await?,
             None => None,
@@ -418,6 +422,7 @@ impl Leader {
         self.controller.notify_file_changed(file);
         let start_time = self.runtime.get_boot_time();
         self.controller.wait_until_in_effect(file).await?;
+        self.controller.record_truncate(frees);
         self.barrier_pauses.record_barrier(file, start_time, self.runtime.get_boot_time());
         drop(truncate_batch);
         if let Some(client) = truncating_client {

@@ -68,21 +68,26 @@ async fn a_rename_is_not_charged_for_a_destination_that_was_just_closed() {
 
 #[tokio::test(start_paused = true)]
 async fn a_write_back_waits_once_for_a_close() {
-    let (_cluster, client) = start_limited_cluster().await;
-    let (orphan, file) = (create_orphan(&client, 16).await, create_file(&client, "/tree/sparse", 0).await);
-    file.allocate_range(0..UNIT, true).await.unwrap();
-    // These runs are charged as one merged range, and after its refusal separately.
-    let runs = Vec::from_iter((0..100).map(|index| 2 * index..2 * index + 1));
-    let write_back =
-        |seconds| file.write_back(0, create_data(2, UNIT), runs.clone(), None, Duration::from_secs(seconds));
-    // The close is expected for 2 s after the unlink. The timeout of the first write-back has ended before that.
-    for (elapsed_seconds, expected_seconds) in [(5, 0), (0, 1), (0, 0), (0, 0)] {
-        let start_time = Instant::now();
-        assert!(matches!(write_back(elapsed_seconds).await, Err(Error::File(FileError::QuotaExceeded))));
-        assert_eq!(start_time.elapsed().as_secs(), expected_seconds);
+    // The close is expected for 2 s after the unlink, and the timeout of a write-back is 4 s.
+    for steps in [[(5000, 0), (0, 1), (0, 0)], [(3500, 0), (0, 1), (0, 0)]] {
+        let (_cluster, client) = start_limited_cluster().await;
+        let (orphan, file) =
+            (create_orphan(&client, 16).await, create_file(&client, "/tree/sparse", 0).await);
+        file.allocate_range(0..UNIT, true).await.unwrap();
+        // These runs are charged as one merged range, and after its refusal separately.
+        let runs = Vec::from_iter((0..100).map(|index| 2 * index..2 * index + 1));
+        let write_back = |milliseconds| {
+            file.write_back(0, create_data(2, UNIT), runs.clone(), None, Duration::from_millis(milliseconds))
+        };
+        for (elapsed_milliseconds, expected_seconds) in steps {
+            let start_time = Instant::now();
+            let result = write_back(elapsed_milliseconds).await;
+            assert!(matches!(result, Err(Error::File(FileError::QuotaExceeded))));
+            assert_eq!(start_time.elapsed().as_secs(), expected_seconds, "steps={steps:?}");
+        }
+        orphan.close().await.unwrap();
+        write_back(0).await.unwrap();
     }
-    orphan.close().await.unwrap();
-    write_back(0).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

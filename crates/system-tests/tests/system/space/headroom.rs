@@ -6,7 +6,7 @@ use super::*;
 
 impl Setup {
     /// Returns closed files of `size` bytes each.
-    async fn write_files(&self, file_count: u64, stripe_count: u32, size: u64) -> Vec<FileId> {
+    pub(super) async fn write_files(&self, file_count: u64, stripe_count: u32, size: u64) -> Vec<FileId> {
         let mut ids = Vec::new();
         for index in 0..file_count {
             let file = self.create_file(&format!("file-{index}"), stripe_count, &[]).await;

@@ -1,4 +1,6 @@
-//! Writes in a full pool just after an unlink.
+//! Writes in a full pool just after an unlink, or another call that frees space.
+
+use stripefs_protocol::metadata::SetCopyCount;
 
 use super::*;
 
@@ -112,5 +114,64 @@ async fn an_unlinked_file_delays_enospc_only_once_it_is_closed() {
         assert!(measure_refusal(&new).await < Duration::from_secs(1), "has_objects={has_objects}");
         old.close().await.expect_err("a close reports the refused write");
         assert_eq!(write_records(&new, 4 * MIB).await, Ok(()), "has_objects={has_objects}");
+    }
+}
+
+/// Returns a closed file of 4 MiB with `copy_count` copies, and an open one. Their pool is full, and each change of a disk takes
+/// `change_duration`.
+async fn fill_pool_beside_file(
+    setup: &Setup,
+    copy_count: u8,
+    change_duration: Duration,
+) -> (FileId, Arc<File>) {
+    let file = setup.write_files(1, 4, 4 * MIB).await[0];
+    set_copy_count(setup, file, 2, copy_count).await;
+    sleep_seconds(30).await;
+    let [_, new] = fill_pool(setup, true).await;
+    measure_refusal(&new).await;
+    setup.cluster.change_durations.iter().for_each(|duration| *duration.lock() = change_duration);
+    (file, new)
+}
+
+async fn set_copy_count(setup: &Setup, file: FileId, old_copy_count: u8, copy_count: u8) {
+    let create_request = |id| SetCopyCount { id, file, old_copy_count, copy_count };
+    setup.client.get_administration().call_with_id(create_request).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_waits_for_the_space_of_dropped_copies() {
+    let setup = Setup::start([16; 4]).await;
+    let (file, new) = fill_pool_beside_file(&setup, 4, Duration::from_millis(200)).await;
+    set_copy_count(&setup, file, 4, 2).await;
+    assert_eq!(new.write_at(8 * MIB, create_data(1, RECORD_BYTES)).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_waits_for_the_deletions_of_an_earlier_leader() {
+    let setup = Setup::start([16; 4]).await;
+    let (_, new) = fill_pool_beside_file(&setup, 2, Duration::from_millis(700)).await;
+    setup.client.unlink_file(ROOT, FileId::ROOT, b"file-0").await.unwrap();
+    // The replicas are retired by then, and the slow disks still have them.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    setup.cluster.consensus.set_leader(None, Default::default());
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    setup.cluster.consensus.set_leader(Some(0), Default::default());
+    assert_eq!(new.write_at(8 * MIB, create_data(1, RECORD_BYTES)).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_waits_for_the_space_of_a_truncate() {
+    for is_sealed in [false, true] {
+        let setup = Setup::start([16; 4]).await;
+        let [mut old, new] = fill_pool(&setup, true).await;
+        if is_sealed {
+            old.close().await.expect_err("a close reports the refused write");
+            sleep_seconds(30).await;
+            old = setup.client.open_file(ROOT, old.get_id(), 6).await.unwrap().into();
+        }
+        old.set_size(100 * MIB).await.unwrap();
+        assert!(measure_refusal(&new).await < Duration::from_secs(1), "is_sealed={is_sealed}");
+        old.set_size(MIB).await.unwrap();
+        assert_eq!(write_records(&new, 4 * MIB).await, Ok(()), "is_sealed={is_sealed}");
     }
 }
