@@ -15,6 +15,7 @@ which stalled writes, and too short for large ones, which gave a false `ENOSPC` 
 |---|---|---|
 | Unlinked file | The record, or for an unsealed file its objects. They are read only for a refusal or the deletion. | At the deletion |
 | Retired replicas | That figure, or a copy's releasable reservation | When the target has deleted them |
+| Truncated data | The file's bytes less its new size, which is a lower bound for a sparse file | Like retired replicas |
 | Deleted replicas | The same | After three heartbeats of that server |
 
 An open, unlinked file counts unless the leader has confirmed that it stays open. For that it answers the holders' renewals at once.
@@ -33,4 +34,15 @@ The renewal that acknowledges such an answer was built after the question, so it
 
 - An open file counts for 2 s after its own unlink. That interval belongs to the file, so it neither hides another unlink nor grows with them.
 - A confirmation begins after 0.1 s, because the kernel sends `RELEASE` after `close` has returned.
-- A new leader does not know the size of the replicas that its predecessor has retired, and a `mirror split` adds no bytes to the account. A write just after either can get `ENOSPC` early.
+
+## What an independent tester (a model) found
+
+| A write in a full pool, just after | Result | Change |
+|---|---|---|
+| A truncate of 24 MiB | `ENOSPC` after 0.02 s in 1 of 2 runs, and in 2 of 2 with 0.4.0 | A truncate adds its bytes. It measures an unsealed file only while a pool is nearly full. |
+| An unlink and a leader change | No failure on tmpfs. In virtual time, `ENOSPC` after 0.6 s if each change of a disk takes 0.7 s. | A new leader takes the retired replicas that it finds to cover any deficit. |
+| `mirror split` | No failure in 2 runs on real processes, nor in 24 in virtual time | None |
+| The close of an unlinked file, under a quota | No failure in 32 runs, half of them beside 30 busy processes on 3 CPUs | None |
+
+On such slow disks, a write still gets `ENOSPC` after its 4 s if the leader changes before the file's deletion.
+A punch of a released file makes it writable, and so gets `ENOSPC` like a write. It succeeded in 0.4.0. A layout request does not say which of the two it is for.
