@@ -8,24 +8,25 @@ Each file records one design decision: the problem, the options with their numbe
 - [Replication and reconfiguration](replication-protocol.md)
 - [The controller](controller.md)
 - [Reads without a spare failure domain](no-spare-domain.md)
-- [The health of objects, and the choice between operations](object-health.md)
 - [A damaged tail entry on a new member](damaged-tail.md)
 - [State that went back in time, or exists twice](old-state.md)
 - [Changes that outlive their caller](late-writes.md)
 - [A planned stop of a storage server](planned-stop.md)
 - [Counting what an outage affects](outage-status.md)
 - [Disk errors](disk-errors.md)
+- [The health of objects, and the choice between operations](object-health.md)
+- [The scrub verifies the oldest data first, by a deadline](scrub.md)
 
 ## Migration and background work
 
 - [The migration scheduler](migration-scheduler.md)
 - [Hot files](hot-files.md)
 - [Restripe through backed objects](restripe.md)
-- [Backed objects count their source's data as extents](unfilled-extents.md)
 - [Coded fills and repacks](repack.md)
 - [The leader's syncs of shards](shard-syncs.md)
 - [Syncs, frees and verification on the storage server](shard-maintenance.md)
 - [Calls beside frequent truncates and renames](frequent-truncates.md)
+- [Backed objects count their source's data as extents](unfilled-extents.md)
 
 ## Data path
 
@@ -61,6 +62,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Waits in series](lease-waits.md)
 - [The control plane at 400 servers and 3,000 clients](control-plane-scale.md)
 - [Recovering from the loss of all metadata disks](metadata-recovery.md)
+- [One cluster clock for file times](cluster-clock.md)
 - [A restore decides on positive evidence](restore-decisions.md)
 
 ## Space and the archive
@@ -82,6 +84,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [A stopped coordinator](stopped-coordinator.md)
 - [Many mounts open one file](many-mounts.md)
 - [Fortran, CDO and NCO](climate-programs.md)
+- [When the kernel gets the inflated size](inflated-size.md)
+- [A backing inode for mappings](backing-inode.md)
 
 ## Formats and operations
 
@@ -93,9 +97,9 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Simulator](simulator.md)
 - [Simulating coded files](simulating-coded-files.md)
-- [Testing upgrades, and shortening CI](upgrade-tests.md)
 - [The fault audit](fault-audit.md)
 - [Real applications, the kernel's cache, and fuzzing](applications.md)
-- [Testing on Debian's kernels](stock-kernels.md)
 - [Assumptions about libraries and the kernel](assumptions.md)
 - [Runs on 400 storage machines](full-size.md)
+- [Testing on Debian's kernels](stock-kernels.md)
+- [Testing upgrades, and shortening CI](upgrade-tests.md)
