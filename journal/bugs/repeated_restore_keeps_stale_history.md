@@ -8,7 +8,16 @@ still lists the file. It was `outdated` on real processes. In the seeds it was `
 **Cause.** The first restore activates the stale replica in a higher epoch. `find_objects` takes that for the newest history, and leaves the returned
 replicas without a reference. They stay on their disks until `fsck --repair`.
 
-**Fix.** None was attempted. `select_branch` would have to judge the earlier branch without the replicas that the later one has forked. In both seeds a
-repack had also frozen the file's objects in that branch, so the earlier label would resume objects that have committed a freeze.
+**Partial fix.** If every object of the earlier label has forked, `select_branch` judges that label without the replicas that the later branch has used,
+and selects it if the table finds it intact. No replica of the later branch remains, so its freezes and truncates do not matter. The file is listed
+only if that branch has left its first generation, which every write and truncate does. With one object on real processes, 0.4.0 listed the file as `outdated`.
+The fix listed nothing in 3 of 3 runs, and the run that read the file got the later content.
 
-**Test.** The expected failure `repeated_restore_keeps_stale_history`. The simulator's model rightly refuses the `damaged` outcome.
+**Still open.** With two objects, the same steps still gave `outdated`. The fix excludes a file with an object that has not forked. From reading: that object has
+committed the later branch's generation, so it would skip a pending truncate of the earlier label, and it may have committed a freeze. Its write set also
+looks complete although its own later members may still be absent. Each could turn a listed file into a wrong one that is not listed.
+
+The two seeds were not reproduced: seeds 0 to 499 passed before the fix too. So nothing shows that their `damaged` outcome is fixed.
+
+**Tests.** `a_repeated_restore_replaces_a_stale_history_by_that_of_the_returned_replicas`, which failed without the fix. The expected failure
+`repeated_restore_keeps_stale_history` now has two objects. The simulator's model rightly refuses the `damaged` outcome.

@@ -1,6 +1,6 @@
-"""A coded file is overwritten while one of its servers is down. A restore lacks both new members, and its repetition has them.
+"""A file of two objects is overwritten while one server is down. A restore lacks the first object's later members.
 
-With --control, the first restore lacks no server.
+Its repetition has them. With --control, the first restore lacks no server.
 Expected: the repeated restore lists no file.
 """
 
@@ -37,7 +37,7 @@ def restore_metadata(lost_servers):
 
 cluster = Cluster(server_count=len(SERVERS), metadata_flags=("--squash-root", "false"))
 path, backup_directory = f"{cluster.mount}/file", f"{cluster.directory}/backups"
-cluster.check_command("setstripe", "-c", 1, "--data-count", 2, "--parity-count", 1, path)
+cluster.check_command("setstripe", "-c", 2, "--data-count", 2, "--parity-count", 1, path)
 assert write_file(path, generate_bytes("old", 1 << 22)) == "ok"
 cluster.check_command("metadata", "backup", backup_directory)
 cluster.stop_node(list_members()[0], signal.SIGKILL)

@@ -4,11 +4,12 @@
 //! outrank those on the disks that were absent, although its content may be older.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use stripefs_consensus::StoreError;
 use stripefs_layout::{Generation, ObjectId};
 use stripefs_protocol::archive::CopyLabel;
-use stripefs_protocol::inventory::{FileLabel, InventoryContent};
+use stripefs_protocol::inventory::{FileLabel, InventoryContent, ObjectInventory};
 
 use super::assessment::Assessment;
 use super::objects::{FoundObject, find_objects};
@@ -18,10 +19,15 @@ use crate::record::{FileOwner, FileRecord, LayoutSummary};
 /// Exceeds the generations that shards and clients may have seen beyond that of the newest label.
 pub(super) const SKIPPED_GENERATION_COUNT: u64 = 1 << 20;
 
+/// Returns whether a restore has started its branch in `generation`. Every write and truncate needs a later one.
+fn is_start_generation(generation: Generation) -> bool {
+    generation.get_branch() > 0 && generation.0 % Generation::BRANCH_LENGTH <= 1
+}
+
 /// Returns whether `label` is from the generation in which a restore has started its branch. Every change of a size or a
 /// striping raises the generation, so such a label has only what that restore has read.
 fn is_branch_start(label: &CopyLabel) -> bool {
-    label.generation.get_branch() > 0 && label.generation.0 % Generation::BRANCH_LENGTH <= 1
+    is_start_generation(label.generation)
 }
 
 /// Returns the label of the last change since `backup` in an earlier branch than that of the newest label. The restore
@@ -74,6 +80,30 @@ fn omit_branch(evidence: &FileEvidence, branch: u64, backup: &FileRecord) -> Fil
         }
     }
     evidence
+}
+
+/// Returns `earlier` without the replicas that `branch` has used, if it has continued a stale history of each object in
+/// `original`. Any other object would combine the changes of both branches.
+fn omit_stale_histories(
+    evidence: &FileEvidence,
+    earlier: &FileEvidence,
+    original: &LayoutSummary,
+    branch: u64,
+) -> Option<FileEvidence> {
+    let mut objects = find_objects(&original.components, evidence);
+    objects.retain(|object| !object.is_frozen());
+    if objects.is_empty() || !objects.iter().all(|object| object.has_forked) {
+        return None;
+    }
+    let is_stale = |found: &ObjectInventory| {
+        found.label.version.0.max(found.generation).get_branch() == branch
+            && objects.binary_search_by_key(&found.object, FoundObject::get_id).is_ok()
+    };
+    let stale = evidence.list_object_replicas().filter(|(_, _, found)| is_stale(found));
+    let stale = BTreeSet::from_iter(stale.map(|(replica, ..)| replica));
+    let mut returned = earlier.clone();
+    returned.replicas.retain(|(_, entry)| !stale.contains(&entry.replica));
+    Some(returned)
 }
 
 /// Returns whether `label` has `object`, or one that was allocated after it with no restore in between.
@@ -129,6 +159,16 @@ pub(super) fn select_branch<'a>(
     let has_missed_copy = stored.is_some_and(|stored| stored.map(|stored| stored.copy.id) < last_copy);
     // A restore that has continued this branch lacked nothing, so it has seen the other history and made its choice.
     let is_chosen = last_generation.0 % Generation::BRANCH_LENGTH >= SKIPPED_GENERATION_COUNT;
+    if !is_chosen && let Some(returned) = omit_stale_histories(evidence, &earlier, &original, branch) {
+        let generations = evidence.list_object_replicas().map(|(_, _, found)| found.generation);
+        let has_diverged = !is_start_generation(generations.fold(last_generation, Generation::max));
+        let candidate = Branch { evidence: Cow::Owned(returned), has_diverged, new_objects: Vec::new() };
+        let (_, outcome) =
+            Assessment::new(original.clone(), backup, &candidate, disks).findings.decide_outcome();
+        if outcome == FileOutcome::Rebuilt {
+            return Ok(candidate);
+        }
+    }
     if !is_chosen && (has_missed_copy || (is_replaced && (is_intact || is_unchanged))) {
         let evidence = Cow::Owned(earlier.clone());
         let candidate = Branch { evidence, has_diverged: !is_unchanged, new_objects: Vec::new() };

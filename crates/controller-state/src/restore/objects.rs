@@ -23,7 +23,7 @@ pub(super) struct FoundObject<'a> {
     /// The one with the newest history first.
     pub replicas: Vec<(ReplicaId, TargetId, &'a ObjectInventory)>,
     /// An earlier restore has continued an older history than that of a replica which is now back.
-    has_forked: bool,
+    pub has_forked: bool,
 }
 
 fn includes_commits(history: &ObjectInventory, other: &ObjectInventory) -> bool {

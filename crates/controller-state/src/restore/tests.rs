@@ -482,6 +482,20 @@ fn a_repeated_restore_creates_an_object_that_the_returned_disks_have_never_activ
 }
 
 #[test]
+fn a_repeated_restore_replaces_a_stale_history_by_that_of_the_returned_replicas() {
+    for (generation_offset, expected) in [(1, FileOutcome::Rebuilt), (2, FileOutcome::Outdated)] {
+        let mut summary = create_summary(1, false);
+        let mut evidence = create_evidence(&summary, &[(2, 2, [2, 3]), (3, 2, [2, 3])], false);
+        summary.record.generation = Generation(Generation::BRANCH_LENGTH + generation_offset);
+        let stale_replicas = [(4, RESTORED_EPOCH, [4, 5]), (5, RESTORED_EPOCH, [4, 5])];
+        evidence.replicas.extend(create_evidence(&summary, &stale_replicas, false).replicas);
+        let (outcome, record) = restore_evidence(evidence, 0);
+        assert_eq!(record.objects[0].write_set.members, [ReplicaId(2), ReplicaId(3)]);
+        assert_eq!((outcome, record.objects[0].replicas.len()), (expected, 2));
+    }
+}
+
+#[test]
 fn a_third_restore_does_not_return_to_the_history_that_the_second_has_rejected() {
     let branch_start = Generation(5).get_next_branch_start();
     for (offset, expected_object) in [(1, 1), (1 + branches::SKIPPED_GENERATION_COUNT, 9)] {
