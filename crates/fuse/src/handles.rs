@@ -68,8 +68,6 @@ pub(crate) struct OpenFile {
     pub(crate) inode: Arc<KernelInode>,
     pub(crate) access_mode: OpenAccMode,
     pub(crate) usage: HandleUse,
-    /// A lease needs every object. So the handle of a file that has lost one before its seal serves only direct reads.
-    pub(crate) has_lease: bool,
     pub(crate) transfers: TransferHistory,
     pub(crate) aborted_write: OnceLock<Record<RequestRecord>>,
     pub(crate) position: Arc<RingPosition>,

@@ -83,7 +83,10 @@ impl OpenFile {
         let hides_loss = lost_stripes.peek().is_some()
             && lost_stripes.all(|stripe| stripe.find_owned_range(0..snapshot.size).is_none());
         let size = snapshot.size + u64::from(hides_loss);
-        Ok(Attributes { size, is_exact: false, ..snapshot.complete_attributes(attributes) })
+        let attributes = snapshot.complete_attributes(attributes);
+        // `tar --sparse` would take the lost bytes for a hole, and succeed.
+        let stored_bytes = attributes.stored_bytes.max(size);
+        Ok(Attributes { size, stored_bytes, is_exact: false, ..attributes })
     }
 
     /// Returns the known part of the size, if the last layout shows that a lost object hides the rest.

@@ -259,12 +259,13 @@ impl Reconciler {
         abort(&reason)
     }
 
-    /// Returns whether a destination has failed to copy from all replicas of an object whose damage is recorded.
+    /// Returns whether a destination's object is lost, or is damaged and has failed the copy from all of its replicas.
     fn lacks_intact_source(&self, record: &FileRecord) -> bool {
         record.objects.iter().filter(|object| !object.damage.is_empty()).any(|object| {
             let copies = &self.objects[&object.id].copies;
             object.list_destinations().any(|destination| {
-                copies.get(&destination.id).is_some_and(|copy| copy.has_exhausted_sources())
+                object.is_lost()
+                    || copies.get(&destination.id).is_some_and(|copy| copy.has_exhausted_sources())
             })
         })
     }

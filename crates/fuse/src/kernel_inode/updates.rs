@@ -10,6 +10,7 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
 use rustix::fs::Statx;
 use stripefs_client::{Attributes, Error, FileId, PageCache, PageLeaseLevel, PageRecall};
+use stripefs_protocol::metadata::MetadataError;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout, timeout_at};
 
@@ -92,7 +93,14 @@ impl KernelInode {
 
     async fn query_size(&self) -> Result<()> {
         let lease = self.lease.get().ok_or(Errno::EBADF)?;
-        lease.acquire(PageLeaseLevel::Size).await.map_err(|error| self.convert_error(error))?;
+        if let Err(error) = lease.acquire(PageLeaseLevel::Size).await {
+            let is_object_lost = matches!(error, Error::Metadata(MetadataError::ObjectLost { .. }));
+            if is_object_lost && self.state.lock().record_lost_object(Instant::now()) {
+                sleep(RETRY_INTERVAL).await;
+                return Ok(());
+            }
+            return Err(self.convert_error(error));
+        }
         self.state.lock().record_lease(Instant::now());
         // The lease often knows the size without a request, but it lacks running changes that `stat` may have seen.
         let is_first_update = self.state.lock().is_first_update();

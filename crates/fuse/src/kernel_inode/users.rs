@@ -43,7 +43,8 @@ pub(super) struct Users {
     pub(super) has_recall_during_write: bool,
     /// The kernel may have pages. It does not report when it has dropped the last one.
     pub(super) has_pages: bool,
-    /// Until then the mount takes no lease for the size alone, because its queries have delayed other mounts' changes.
+    /// Until then the mount takes no lease for the size alone, because its queries have delayed other mounts' changes,
+    /// or because an object is lost.
     pub(super) lease_backoff_deadline: Option<Instant>,
     /// A write has appended, although its descriptor was opened without `O_APPEND`.
     pub(super) has_appended: bool,

@@ -58,9 +58,11 @@ impl FileSystem {
         is_direct: bool,
     ) -> Result<ByteChain> {
         let open_file = self.files.get(handle)?;
-        if fills_page_cache && !open_file.has_lease {
-            return Err(Errno::EIO);
-        } else if fills_page_cache {
+        if fills_page_cache {
+            // This fails until the lost object returns. A page read would fail too, but would also end the inflation.
+            if open_file.file.get_size_lower_bound().is_some() {
+                Box::pin(open_file.file.get_size()).await.map_err(to_errno)?;
+            }
             return Box::pin(open_file.inode.answer_page_read(
                 caller.get_thread(),
                 &open_file,

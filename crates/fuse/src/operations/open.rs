@@ -182,10 +182,7 @@ impl FileSystem {
         file.set_opener(&self.accounting.get_account(thread_id, uid));
         let (inode, flags) = (self.acquire_inode(file.get_id()), OpenFlags(value.flags));
         let (access_mode, usage) = (flags.acc_mode(), get_handle_use(flags));
-        let has_lease = usage != HandleUse::Read || file.get_size_lower_bound().is_none();
-        if has_lease {
-            inode.add_handle(&file, usage, Writer::new(thread_id, value.handle));
-        }
+        inode.add_handle(&file, usage, Writer::new(thread_id, value.handle));
         if access_mode != OpenAccMode::O_WRONLY {
             self.store.get_header().readable_handle_count.fetch_add(1, Ordering::SeqCst);
         }
@@ -198,7 +195,6 @@ impl FileSystem {
             inode,
             access_mode,
             usage,
-            has_lease,
             transfers: Default::default(),
             aborted_write: Default::default(),
             position,
@@ -248,9 +244,7 @@ impl FileSystem {
         }
         open_file.inode.remove_mappable_handle(&open_file);
         open_file.inode.remove_page_reader(&open_file);
-        if open_file.has_lease {
-            open_file.inode.remove_handle(open_file.usage);
-        }
+        open_file.inode.remove_handle(open_file.usage);
         open_file.secret_directory.lock().take();
         self.inodes.lock().record_close(&open_file.inode);
         let pending_release = PendingRelease::new(&open_file.inode);

@@ -375,10 +375,9 @@ impl Workload {
                 self.read_cells(handle, file, offset..offset + length + CELLS_PER_UNIT).await
             }
             CallKind::GetSize => self.observe_size(file, handle.get_size()).await.map(drop),
-            CallKind::GetAttributes => self
-                .observe_size(file, async { Ok(client.get_attributes(file.id).await?.size) })
-                .await
-                .map(drop),
+            CallKind::GetAttributes => {
+                self.observe_size(file, fetch_exact_size(client, file.id)).await.map(drop)
+            }
             CallKind::Write => {
                 let cells = allocate_cells();
                 let call = handle.write_at(convert_to_bytes(offset), encode_cells(cells.clone()));
@@ -538,6 +537,13 @@ impl Workload {
         }
         bytes as usize / CELL_SIZE
     }
+}
+
+/// A size that is marked as a lower bound is permitted only where an error for a lost object is.
+async fn fetch_exact_size(client: &Client, file: FileId) -> Result<u64, Error> {
+    let attributes = client.get_attributes(file).await?;
+    let error = stripefs_protocol::metadata::MetadataError::ObjectLost { file, object: Default::default() };
+    if attributes.is_exact { Ok(attributes.size) } else { Err(Error::Metadata(error)) }
 }
 
 trait MutationOutput {

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -148,7 +148,15 @@ fn a_file_that_loses_an_object_while_it_is_open_keeps_its_intact_stripes() {
             let length = file.read_at(&mut buffer, offset as u64).map_err(|error| error.raw_os_error())?;
             Ok(buffer[..length].to_vec())
         };
-        assert_eq!(file.metadata().unwrap().len(), data.len() as u64);
+        // The kernel must not end this call at the lower bound. The writer's mount may still know the end by its lease.
+        if mount_index == 1 {
+            let (_reader, pipe) = io::pipe().unwrap();
+            let result = rustix::fs::sendfile(&pipe, &file, Some(&mut (3 * UNIT as u64)), 1);
+            assert_eq!(result, Err(rustix::io::Errno::IO));
+        }
+        let metadata = file.metadata().unwrap();
+        assert_eq!(metadata.len(), data.len() as u64);
+        assert!(metadata.blocks() * 512 >= metadata.len(), "the lost bytes count as a hole");
         assert!(read_range(0) == Ok(data[..UNIT].to_vec()));
         assert_eq!(read_range(2 * UNIT), Ok(data[2 * UNIT..].to_vec()));
         for offset in [UNIT, data.len()] {

@@ -253,6 +253,15 @@ impl CacheState {
         self.unleased_version.take_if(|version| self.update.is_some_and(|update| *version <= update.version));
     }
 
+    /// Records that a lost object prevents the lease, and returns whether the next step inflates the size instead.
+    /// Only that object knows the file's end, so any other size could end an asynchronous read without a request.
+    pub(crate) fn record_lost_object(&mut self, now: Instant) -> bool {
+        if self.has_update() {
+            self.users.lease_backoff_deadline = Some(now + LEASE_BACKOFF_DURATION);
+        }
+        self.wants_inflation()
+    }
+
     fn record_query_duration(&mut self, now: Instant) {
         let duration = self.query_start_time.take().map_or(Duration::ZERO, |time| now - time);
         self.slow_query_duration = if duration < SLOW_QUERY_DURATION {

@@ -128,6 +128,25 @@ async fn a_returned_object_gets_the_truncate_that_took_effect_without_it() {
     assert_eq!(client.get_administration().get_status().await.unwrap().data.damaged_file_count, 0);
 }
 
+/// It would hold copy slots until its stall timeout, and the recoveries of other files wait for those.
+#[tokio::test(start_paused = true)]
+async fn a_migration_of_a_lost_object_ends_at_once() {
+    let cluster = Cluster::start_sized(8, Default::default(), |_, _| {}).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = create_file(&client, "/file", [0, 1], UNIT).await;
+    let file_id = file.get_id();
+    file.close().await.unwrap();
+    sleep_seconds(20).await;
+    [1, 2].into_iter().for_each(|index| cluster.stop_server(get_address(index)));
+    set_server_state(&client, &[ServerId(0), ServerId(1)], ServerState::Removed).await;
+    sleep_seconds(20).await;
+    let administration = client.get_administration();
+    administration.start_migration(file_id, select_servers([2, 3]), None).await.unwrap();
+    sleep_seconds(5).await;
+    let data = administration.get_status().await.unwrap().data;
+    assert_eq!((data.running_migration_count, data.queued_migration_count), (0, 0));
+}
+
 #[tokio::test(start_paused = true)]
 async fn lost_bytes_give_an_error_after_an_aborted_migration() {
     let cluster = Cluster::start_sized(8, Default::default(), |_, _| {}).await;
