@@ -11,3 +11,6 @@
 **Test.** `own_calls::replacement_with_many_open_files_starts_few_threads_and_restores_every_size`.
 
 **Cost.** A queued file has no lease for longer. Another mount's first change of it can wait for the expiry of the old lease.
+
+**The mount's own calls.** The queue did not bound those: with 600 open files, a new worker had 190 to 330 threads, and the test failed on a loaded machine.
+At most 32 such calls now run at once, and one that takes over 100 ms gives up its permit. That left 68 to 121 threads in twelve replacements.

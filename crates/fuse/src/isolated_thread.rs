@@ -4,6 +4,14 @@
 
 use std::io;
 use std::os::fd::RawFd;
+use std::time::Duration;
+
+use tokio::sync::Semaphore;
+
+/// Each call takes two threads, so a burst of calls would start hundreds that only compete for the CPUs.
+static CALL_PERMITS: Semaphore = Semaphore::const_new(32);
+/// A call that takes longer waits for a lock or a server, perhaps behind a queued call, so it gives up its permit.
+const PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Gives the calling thread its own descriptor table, with only `descriptors`.
 pub(crate) fn retain_descriptors<const N: usize>(mut descriptors: [RawFd; N]) -> io::Result<()> {
@@ -27,11 +35,16 @@ pub(crate) async fn run_isolated<const N: usize, T: Send + 'static>(
     descriptors: [RawFd; N],
     call: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
+    let permit = CALL_PERMITS.acquire().await;
     // A thread without the runtime's descriptors cannot wake a task.
-    tokio::task::spawn_blocking(move || {
+    let mut task = tokio::task::spawn_blocking(move || {
         let run_call = move || retain_descriptors(descriptors).and_then(|()| call());
         let thread = std::thread::Builder::new().name("fuse-own-call".into()).spawn(run_call)?;
         thread.join().map_err(|_| io::Error::other("the call panicked"))?
-    })
-    .await?
+    });
+    if let Ok(result) = tokio::time::timeout(PERMIT_TIMEOUT, &mut task).await {
+        return result?;
+    }
+    drop(permit);
+    task.await?
 }

@@ -91,6 +91,7 @@ fn umount_waits_for_deferred_pages() {
     run_with_own_descriptors(|| {
         fs::write(cluster.get_path(0, "file"), vec![1; MIB]).unwrap();
         let mapping = Mapping::new(&open_file(&mount.get_path().join("file")), MIB);
+        mapping.exclude_from_forks();
         store_to_each_page(&mapping, MIB, 2);
         let pause = pause_storage_servers(&cluster);
         send_signal(mount.find_child_id("stripefs-worker"), libc::SIGKILL);

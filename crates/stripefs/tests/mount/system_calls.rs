@@ -206,6 +206,13 @@ impl Mapping {
         unsafe { std::slice::from_raw_parts(self.address, self.length) }
     }
 
+    /// A child process of another test would otherwise keep the mount busy.
+    pub fn exclude_from_forks(&self) {
+        // SAFETY: the range is the mapping.
+        unsafe { rustix::mm::madvise(self.address.cast(), self.length, rustix::mm::Advice::LinuxDontFork) }
+            .unwrap();
+    }
+
     /// The kernel hides the failure of a read-ahead.
     pub fn disable_read_ahead(&self) {
         // SAFETY: the range is the mapping.
