@@ -24,8 +24,10 @@ is lost. That gives `EIO` for appends and at the end of the file without any new
 
 - `stat` reports the lower bound, because most programs call it. If no byte below the bound is in a lost object, it adds one unreadable
   byte. Otherwise `tar` would store a short file and succeed.
-- A page lease needs a subscription at every object. Omitting the lost ones would let a returned object take writes without a recall. So a
-  mount opens such a file for reading without a lease, and its mappings fail.
+- A page lease needs a subscription at every object. Omitting the lost ones would let a returned object take writes without a recall. The first
+  version opened such a file for reading without a lease. An independent tester (a model) showed that the kernel then ended AIO and `sendfile` at the
+  lower bound, without an error. The mount now inflates the size, and page reads fail. The tester also made `tar --sparse` succeed, because the lost bytes
+  counted as a hole; the block count now covers the size.
 - The record keeps each truncate that a lost object lacks. Merging them is wrong: the object may have applied the first, and taken writes after
   it. So new truncates are refused, which bounds the list.
 
