@@ -68,6 +68,8 @@ pub(crate) struct OpenFile {
     pub(crate) inode: Arc<KernelInode>,
     pub(crate) access_mode: OpenAccMode,
     pub(crate) usage: HandleUse,
+    /// `execve` has opened it, so it has no descriptor, and only the kernel reads it.
+    pub(crate) is_executed: bool,
     pub(crate) transfers: TransferHistory,
     pub(crate) aborted_write: OnceLock<Record<RequestRecord>>,
     pub(crate) position: Arc<RingPosition>,

@@ -195,6 +195,7 @@ impl FileSystem {
             inode,
             access_mode,
             usage,
+            is_executed: flags.0 & EXECUTE_FLAG != 0,
             transfers: Default::default(),
             aborted_write: Default::default(),
             position,

@@ -284,6 +284,7 @@ impl FileSystem {
         let mut location = Location { offset: transfer.offset, is_inspected: false, advance: None };
         let main_thread = open_file.transfers.find_main_thread(thread);
         let needs_inspection = match (is_direct, transfer.direction) {
+            _ if open_file.is_executed => false,
             (false, _) => !*ADVANCES_BUFFERED_POSITION,
             // A local file system advances the position after an extending write, but not after a read.
             (true, Direction::Write) => true,

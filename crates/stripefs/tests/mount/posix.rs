@@ -99,6 +99,19 @@ fn holes_are_allocated_punched_and_found() {
     assert!((1..=capacity.f_blocks).contains(&capacity.f_bavail));
 }
 
+/// The kernel reads the program's headers twice, which looks like a ring whose position has not advanced.
+#[test]
+fn executable_runs_for_a_process_with_an_unreadable_ring() {
+    let directory = SharedDirectory::create();
+    fs::copy("/bin/sh", directory.get_path(0, "sh")).unwrap();
+    let (_ring, path) = (io_uring::IoUring::new(4).unwrap(), directory.get_path(1, "sh"));
+    run_in_parallel(1, |_| {
+        // SAFETY: this thread is new, and has no descriptors yet.
+        unsafe { crate::fixture::isolate_descriptors() };
+        assert_eq!(Command::new(&path).args(["-c", "exit 7"]).status().unwrap().code(), Some(7));
+    });
+}
+
 #[test]
 fn executable_runs_from_the_mount() {
     let directory = SharedDirectory::create();
