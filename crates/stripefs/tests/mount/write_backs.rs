@@ -186,25 +186,40 @@ fn long_copy_file_range_returns_a_short_count() {
     assert!((1..LENGTH).contains(&length), "length={length}");
 }
 
+/// Stores `value` through a mapping, releases its handle in a storage outage, and syncs through a new handle.
+fn sync_after_store_in_outage(cluster: &TestCluster, value: u8) -> std::io::Result<()> {
+    let [file, remote] = create_file(cluster, PAGE_SIZE);
+    // The lease moves to the storage servers.
+    remote.write_all_at(&[1], 0).unwrap();
+    let mapping = Mapping::new(&file, PAGE_SIZE);
+    drop(file);
+    let reader = open_with_flags(&cluster.get_path(0, "file"), libc::O_RDONLY);
+    mapping.store_byte(0, value);
+    let pause = pause_storage_servers(cluster);
+    wait_until("the page is dropped", || mapping.count_cached_pages() == 0);
+    // A `close` waits until the deferred page has failed.
+    drop((mapping, reader, pause));
+    inject_fault(cluster, KILL);
+    wait_until("the file is readable", || std::fs::read(cluster.get_path(0, "file")).is_ok());
+    let file = open_with_flags(&cluster.get_path(0, "file"), libc::O_WRONLY);
+    let result = file.sync_all();
+    file.sync_all().unwrap();
+    result
+}
+
 #[test]
 fn failure_of_a_deferred_page_is_reported_after_its_handle_is_released() {
     run_with_cluster("soft", |cluster| {
-        let [file, remote] = create_file(cluster, PAGE_SIZE);
-        // The lease moves to the storage servers.
-        remote.write_all_at(&[1], 0).unwrap();
-        let mapping = Mapping::new(&file, PAGE_SIZE);
-        drop(file);
-        mapping.store_byte(0, 2);
-        let (reader, pause) =
-            (open_with_flags(&cluster.get_path(0, "file"), libc::O_RDONLY), pause_storage_servers(cluster));
-        wait_until("the page is dropped", || mapping.count_cached_pages() == 0);
-        // A `close` waits until the deferred page has failed.
-        drop((mapping, reader, pause));
-        inject_fault(cluster, KILL);
-        wait_until("the file is readable", || std::fs::read(cluster.get_path(0, "file")).is_ok());
-        let file = open_with_flags(&cluster.get_path(0, "file"), libc::O_WRONLY);
-        assert_eq!(get_errno(file.sync_all()), libc::EIO);
-        file.sync_all().unwrap();
+        // The kernel or a recall can write the page back before the outage. Only then may the sync succeed.
+        let failure = (2..6).find_map(|value| {
+            let result = sync_after_store_in_outage(cluster, value);
+            if result.is_ok() {
+                let content = std::fs::read(cluster.get_path(1, "file")).unwrap();
+                assert_eq!(content[0], value, "the store is lost without an error");
+            }
+            result.err()
+        });
+        assert_eq!(failure.expect("no page was deferred").raw_os_error(), Some(libc::EIO));
     });
 }
 
