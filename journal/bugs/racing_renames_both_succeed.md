@@ -22,6 +22,9 @@ Callers outside the mount's PID namespace have no thread ID, so their lookups fa
 | Treat all such callers as one thread | 4 of 1,000, because another caller's attribute request hides the pair of lookups |
 | Record each file's latest name, and give `ESTALE` when such a caller finds it under another one that is no hard link | 0 of 1,000, but without any concurrency, listing `a2/b2` failed with `ESTALE` after another mount had renamed both components |
 
+No rule can be exact without a thread ID. A `rename` beside another caller's `stat` of the directory sends `GETATTR`, `LOOKUP` of the old name, `GETATTR` and `LOOKUP` of the new one. So do two `stat` calls on those names.
+The last lookup must fail for the `rename`, and `ESTALE` for a `stat` uses up the kernel's one repetition, as in the second attempt.
+
 **Test.** `moved_directories::one_of_two_concurrent_renames_of_a_name_succeeds`, `only_lookups_of_one_thread_without_a_permission_check_belong_to_a_rename`, `uninspectable::process_outside_the_pid_namespace_is_refused_by_default`.
 
 **Cost.** The mount keeps two names for each of up to 16,384 threads.

@@ -17,6 +17,20 @@ The unreleased [refusal of such callers](racing_renames_both_succeed.md) gave `E
 
 **Test.** `uninspectable::refused_process_detaches_no_submount`. Without the fix, the tmpfs was gone on 6.12.
 
-**What remains.** The metadata service refuses a squashed root a name in a directory with mode 0700, after the kernel has admitted it. On 6.12, one such `stat` of `home/job` made the owner's open descriptor
-of that directory show `(deleted)` in `/proc`. By the source, `getcwd` then fails until the owner resolves the path again, and the mounts below it are detached. No fix was built: `ENOMEM` would replace the `EACCES` that root's
-programs expect, and a success would let them pass the directory. By the source, the `EAGAIN` of a soft mount has the same effect.
+## A squashed root
+
+The metadata service refuses a squashed root a name in a directory with mode 0700, after the kernel has admitted it. On 6.12, one such `stat` of `home/job` made the owner's open descriptor
+of that directory show `(deleted)` in `/proc`. Only three replies keep an entry: `EINTR`, `ENOMEM` in place of the `EACCES` that root's programs expect, and a success.
+
+**Fix.** If the kernel may have the directory's entry, the lookup succeeds, and the thread's attribute request for that directory gets the `EACCES`. The kernel sends it for `stat`, and before it opens or searches
+the directory. The mount resolves the name as the parent's owner, its group or an entry of its ACL, because a new worker does not know the names of the kernel's entries.
+
+**Test.** `permissions::refused_lookup_of_a_squashed_root_keeps_the_working_directory`. Without the fix, the descriptor showed `(deleted)` on 6.12.117.
+
+**Cost.** By the source, calls without that request show root that such a directory exists: `mkdir` gives `EEXIST`, and `O_PATH` and `statfs` succeed. Root also enters a file system that is mounted on it.
+
+**Failed attempt for other files.** A build did the same for every kind of file. But `link` requests no attributes of its source, so root linked a file of a private directory into a public one
+(`permissions::squashed_root_cannot_link_a_file_of_a_private_directory`).
+
+**What remains.** By the source, a refused lookup of such a file makes its descriptors show `(deleted)`, and detaches a bind mount on it. A directory's entry is still dropped after the `EAGAIN` of a soft mount,
+and if the caller has no thread ID, or is another user with `CAP_DAC_OVERRIDE` or `CAP_DAC_READ_SEARCH`.

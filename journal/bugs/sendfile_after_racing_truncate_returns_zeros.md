@@ -45,6 +45,20 @@ of the last page waited its own 0.5 s for a `fallocate` that waited for that pag
 A trace showed that `prepare_write_reply` raised the size before the last page was dropped. Dropping it first did not end the zeros. By the source, a parked read is also
 answered once the kernel's size is within the file, although a raise may be on its way.
 
+**Failed attempts for the rest.** A trace of 30 wrong copies showed two orders. A stored write's notification raised the size, although a refresh to the truncated size ran meanwhile. Or the kernel kept the size of a write's reply after such a refresh.
+The mount then answered a short read. Each row sums runs of that case, three or four at once on three CPUs:
+
+| Build | Copies with zeros | Without the change, in the same runs |
+|---|--:|--:|
+| The notification has the true end of a misplaced append | 47 in 2 runs | 26 |
+| After a shrink, a short read fails while a write begins after its end, or a reply is unapplied | 24 in 2 runs | 26 |
+| It fails if a stored write or an unapplied reply ends after it | 43 of 21,855 | 46 of 19,108 |
+| It fails if `statx` shows a larger size in the kernel | 37 of 21,598 | 46 of 19,108 |
+| The last two together | 12 of 19,721, in 2 of 5 runs | 46 of 19,108 |
+
+None ends the zeros, and the best adds a call on the mount itself to each such read, so none was kept. `filemap_splice_read` reads the size after it has the page, without a lock or a request.
+So no check before the reply covers a raise in between, as for [a preempted call](K6_sendfile_zeros_in_last_page.md), whose note names the kernel's own fix.
+
 By the source, if a page fault has filled the last page during such a cycle, a `sendfile` before the next refresh can copy its zeros.
 
 **Test.** `page_reads::sendfile_returns_no_zeros_after_a_truncate_has_overtaken_an_extension`, `page_reads::sendfile_returns_no_zeros_during_a_remote_truncate`.

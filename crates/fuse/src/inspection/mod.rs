@@ -209,18 +209,19 @@ impl Thread {
     }
 
     /// Identifies the call of a write that may be an append. The thread of an append waits for the reply.
-    pub(crate) async fn find_write_call(self, transfer: Transfer) -> Option<WriteCall> {
-        let call = self.read_write_call(transfer).await;
+    /// `is_synchronous` tells that the kernel runs even an asynchronous call like a plain one.
+    pub(crate) async fn find_write_call(self, transfer: Transfer, is_synchronous: bool) -> Option<WriteCall> {
+        let call = self.read_write_call(transfer, is_synchronous).await;
         // The thread of an asynchronous write may be gone.
         call.or_else(|| self.has_exited().then_some(WriteCall::RETURNED))
     }
 
-    async fn read_write_call(self, transfer: Transfer) -> Option<WriteCall> {
+    async fn read_write_call(self, transfer: Transfer, is_synchronous: bool) -> Option<WriteCall> {
         let to_call = |flags| WriteCall { flags: flags & APPEND_FLAGS, has_parallel_requests: false };
         let system_call = SystemCall::read(self, SLEEP_TIMEOUT).await?;
-        // An asynchronous append waits uninterruptibly, and a plain write does so only after a signal.
-        let is_blocked = self.read_state()?.0 == 'D';
         let is_ring_call = system_call == SystemCall::Ring;
+        // An asynchronous append waits uninterruptibly, and a synchronous write does so only after a signal.
+        let is_blocked = self.read_state()?.0 == 'D' || is_synchronous && is_ring_call;
         let own_call = match system_call {
             SystemCall::Write { flags: 0, .. } if !is_blocked => Some(to_call(0)),
             SystemCall::Splice => Some(to_call(0)),
@@ -408,7 +409,7 @@ mod tests {
             is_at_old_position: false,
         };
         assert!(Thread(std::process::id()).is_inspectable() && !Thread(0).is_inspectable());
-        assert_eq!(Thread(0).find_write_call(transfer).await, None);
+        assert_eq!(Thread(0).find_write_call(transfer, false).await, None);
         assert_eq!(Thread(0).find_origin(transfer).await, None);
         assert_eq!(Thread(0).is_in_ftruncate(FileId(2), 0).await, None);
         assert_eq!(Thread(0).has_fatal_signal(), None);

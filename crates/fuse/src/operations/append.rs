@@ -7,6 +7,7 @@ use fuser::Errno;
 use stripefs_client::{Bytes, File};
 
 use super::Result;
+use super::position::IS_BUFFERED_IO_SYNCHRONOUS;
 use crate::convert::to_errno;
 use crate::inspection::{AsynchronousInterfaces, Origin, Transfer, WriteCall};
 use crate::kernel_inode::{PendingWrite, WritePosition};
@@ -21,12 +22,13 @@ pub(super) enum Placement {
     Ambiguous,
 }
 
-/// `has_append_flag` tells whether the descriptor has `O_APPEND`.
+/// `has_append_flag` tells whether the descriptor has `O_APPEND`, and `is_direct` whether it has `O_DIRECT`.
 pub(super) async fn find_placement(
     caller: &Caller,
     transfer: Transfer,
     write: &PendingWrite<'_>,
     has_append_flag: bool,
+    is_direct: bool,
 ) -> Result<Placement> {
     if write.position == WritePosition::Inside && !has_append_flag {
         return Ok(Placement::AtOffset);
@@ -40,7 +42,7 @@ pub(super) async fn find_placement(
         {
             return Ok(Placement::AtOffset);
         }
-        let call = thread.find_write_call(transfer).await;
+        let call = thread.find_write_call(transfer, !is_direct && *IS_BUFFERED_IO_SYNCHRONOUS).await;
         let appends = call.map(|call| {
             call.flags & libc::RWF_APPEND != 0 || has_append_flag && call.flags & libc::RWF_NOAPPEND == 0
         });

@@ -100,7 +100,7 @@ impl FileSystem {
         self.clear_privileges(caller, &open_file, flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID))
             .await?;
         let transfer = open_file.describe_transfer(Direction::Write, offset, length);
-        let mut placement = find_placement(caller, transfer, &write, appends).await?;
+        let mut placement = find_placement(caller, transfer, &write, appends, is_direct).await?;
         match Journal::is_repeated_append(file.get_id()) {
             Some(true) if placement != Placement::Ambiguous => placement = Placement::AtEnd,
             Some(false) => placement = Placement::AtOffset,

@@ -15,6 +15,7 @@ mod position;
 mod privileges;
 mod recent_lookups;
 mod recovery;
+mod refused_lookups;
 mod unfinished_requests;
 
 use std::sync::Arc;
@@ -100,7 +101,9 @@ impl FileSystem {
     }
 
     pub(crate) async fn get_attributes(&self, caller: &Caller, file: FileId) -> Result<FileAttr> {
-        self.recent_lookups.lock().record_attribute_request(caller.thread_id);
+        if self.recent_lookups.lock().record_attribute_request(caller.thread_id, file) {
+            return Err(Errno::EACCES);
+        }
         if file == SECRET_DIRECTORY {
             return Ok(SecretDirectory::get_attributes());
         }

@@ -115,6 +115,11 @@ impl FileSystem {
         state.has_unknown_entries || !state.entries.is_empty()
     }
 
+    pub(super) fn may_have_directory_entry(&self, directory: FileId) -> bool {
+        let state = self.directory_entries.lock();
+        state.has_unknown_entries || state.entries.contains_key(&directory)
+    }
+
     /// The kernel also forgets a single reply that contradicts a cached entry, and then keeps the inode.
     pub(crate) fn forget_directory(&self, directory: FileId, lookup_count: u64) {
         let mut state = self.directory_entries.lock();

@@ -37,9 +37,18 @@ impl FileSystem {
         {
             result = Box::pin(self.client.get_attributes(directory)).await;
         }
+        let mut is_refusal_deferred = false;
+        if let Err(Error::File(FileError::AccessDenied)) = result
+            && let Some(attributes) = Box::pin(self.find_cached_directory(caller, parent, name)).await
+        {
+            (result, is_refusal_deferred) = (Ok(attributes), true);
+        }
         let file = result.as_ref().ok().map(|attributes| (attributes.file, attributes.kind));
         let lookup = Lookup { parent, name: name.into(), result: file };
         let source = self.recent_lookups.lock().record_lookup(caller.thread_id, lookup);
+        if is_refusal_deferred {
+            self.recent_lookups.lock().defer_refusal(caller.thread_id);
+        }
         let attributes = result.map_err(to_errno)?;
         if let Some(source) = source {
             let entries = [(source.parent, &*source.name), (parent, name)];

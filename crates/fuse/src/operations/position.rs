@@ -23,14 +23,14 @@ const LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// Bounds the threads that a handle remembers.
 const MAX_THREAD_COUNT: usize = 256;
 
-static ADVANCES_BUFFERED_POSITION: LazyLock<bool> = LazyLock::new(|| {
+pub(super) static IS_BUFFERED_IO_SYNCHRONOUS: LazyLock<bool> = LazyLock::new(|| {
     std::fs::read_to_string("/proc/sys/kernel/osrelease")
-        .is_ok_and(|release| advances_buffered_position(&release))
+        .is_ok_and(|release| is_buffered_io_synchronous(&release))
 });
 
-/// Returns whether the kernel `release` is known to advance the position of a descriptor without `O_DIRECT` itself.
-/// Red Hat backports FUSE changes to its kernels, so their numbers prove nothing.
-fn advances_buffered_position(release: &str) -> bool {
+/// Returns whether the kernel `release` is known to run an asynchronous call without `O_DIRECT` like a plain one, which
+/// also advances the position. Red Hat backports FUSE changes to its kernels, so their numbers prove nothing.
+fn is_buffered_io_synchronous(release: &str) -> bool {
     let mut numbers = release.split(['.', '-']).map(str::parse::<u32>);
     matches!((numbers.next(), numbers.next()), (Some(Ok(6)), Some(Ok(1..=12)))) && !release.contains(".el")
 }
@@ -285,7 +285,7 @@ impl FileSystem {
         let main_thread = open_file.transfers.find_main_thread(thread);
         let needs_inspection = match (is_direct, transfer.direction) {
             _ if open_file.is_executed => false,
-            (false, _) => !*ADVANCES_BUFFERED_POSITION,
+            (false, _) => !*IS_BUFFERED_IO_SYNCHRONOUS,
             // A local file system advances the position after an extending write, but not after a read.
             (true, Direction::Write) => true,
             (true, Direction::Read) => open_file.transfers.0.lock().has_used_position,
@@ -398,10 +398,10 @@ mod tests {
     #[test]
     fn only_known_kernels_are_trusted_with_the_position() {
         for release in ["6.1.0-50-amd64\n", "6.8.0-31-generic\n", "6.12.117+deb13-amd64\n"] {
-            assert!(advances_buffered_position(release), "{release}");
+            assert!(is_buffered_io_synchronous(release), "{release}");
         }
         for release in ["6.13.0\n", "7.3-amd64\n", "6.12.0-55.el10.x86_64\n", "5.14.0\n", ""] {
-            assert!(!advances_buffered_position(release), "{release}");
+            assert!(!is_buffered_io_synchronous(release), "{release}");
         }
     }
 

@@ -34,6 +34,8 @@ struct ThreadLookups {
     source: Option<Lookup>,
     /// The kernel checks a directory's permissions before each name, except between the two last names of a `rename`.
     has_later_permission_check: bool,
+    /// The thread may not resolve `latest`, which has succeeded only to keep the kernel's entry.
+    is_refusal_deferred: bool,
 }
 
 /// Omits the thread ID 0, which all callers outside the mount's PID namespace share.
@@ -48,9 +50,18 @@ impl RecentLookups {
         self.generations.iter_mut().find_map(|threads| threads.get_mut(&thread_id))
     }
 
-    pub(super) fn record_attribute_request(&mut self, thread_id: u32) {
+    /// Returns whether the request must fail in place of the thread's latest lookup.
+    pub(super) fn record_attribute_request(&mut self, thread_id: u32, file: FileId) -> bool {
+        let Some(thread) = self.find_thread(thread_id) else { return false };
+        thread.has_later_permission_check = true;
+        std::mem::take(&mut thread.is_refusal_deferred)
+            && thread.latest.result.is_some_and(|(id, _)| id == file)
+    }
+
+    /// Follows [`Self::record_lookup`].
+    pub(super) fn defer_refusal(&mut self, thread_id: u32) {
         if let Some(thread) = self.find_thread(thread_id) {
-            thread.has_later_permission_check = true;
+            thread.is_refusal_deferred = true;
         }
     }
 
@@ -72,8 +83,10 @@ impl RecentLookups {
         if self.generations[0].len() >= GENERATION_THREAD_COUNT {
             self.generations[1] = std::mem::take(&mut self.generations[0]);
         }
-        self.generations[0]
-            .insert(thread_id, ThreadLookups { latest, source, has_later_permission_check: false });
+        self.generations[0].insert(
+            thread_id,
+            ThreadLookups { latest, source, has_later_permission_check: false, is_refusal_deferred: false },
+        );
         alias
     }
 
@@ -110,7 +123,7 @@ mod tests {
         for _ in 0..2 {
             assert_eq!(lookups.record_lookup(1, target.clone()), Some(source.clone()));
         }
-        lookups.record_attribute_request(1);
+        lookups.record_attribute_request(1, FileId::ROOT);
         assert_eq!(
             [b"old", b"new"].map(|name| lookups.find_directory(1, FileId::ROOT, name)),
             [None, Some(FileId(7))]

@@ -13,10 +13,10 @@ use crate::threads::run_as_user;
 
 const USER: u32 = 5001;
 const OWNING_GROUP: u32 = 6000;
-const NAMED_GROUP: u32 = 6001;
+pub const NAMED_GROUP: u32 = 6001;
 
 /// Gives `permissions` to the owner, to `NAMED_GROUP` and to the mask, and none to anybody else.
-fn set_group_acl(path: &Path, name: &[u8], permissions: u8) {
+pub fn set_group_acl(path: &Path, name: &[u8], permissions: u8) {
     let entries = [(1, permissions), (4, 0), (8, permissions), (16, permissions), (32, 0)];
     let entries = entries.map(|(tag, permissions)| [[tag, 0, permissions, 0], NAMED_GROUP.to_le_bytes()]);
     let value = [&[2, 0, 0, 0], entries.as_flattened().as_flattened()].concat();

@@ -8,8 +8,9 @@ use libc::{EACCES, EPERM};
 use rustix::fs::{AtFlags, CWD, FileType, OFlags, XattrFlags};
 use stripefs_client::Striping;
 use stripefs_fuse::control::{self, ControlError};
-use stripefs_protocol::metadata::Residency;
+use stripefs_protocol::metadata::{ACCESS_ACL_ATTRIBUTE, Residency};
 
+use crate::acl::{NAMED_GROUP, set_group_acl};
 use crate::fixture::CommandRunner;
 use crate::support::*;
 use crate::system_calls::get_errno;
@@ -401,4 +402,45 @@ fn write_from_outside_the_group_clears_a_later_set_group_id_bit_without_execute_
             assert_eq!(get_privileges(&path), (expected_mode, false), "user {id}");
         }
     }
+}
+
+/// Some kernels keep the entry after any error. Debian's 6.12 in `tests/kernels/run` does not.
+#[test]
+fn refused_lookup_of_a_squashed_root_keeps_the_working_directory() {
+    let cluster = start_squashing_cluster(1, "defaults");
+    let administrator_mount = ExtraMount::start(&cluster, "defaults");
+    for (name, uid, gid, mode) in
+        [("owner", OWNER, 0, 0o700), ("group", 0, OWNER, 0o750), ("acl", 0, 0, 0o700)]
+    {
+        let (path, job) = (administrator_mount.get_path().join(name), cluster.get_path(0, name).join("job"));
+        fs::create_dir_all(path.join("job")).unwrap();
+        fs::write(path.join("job/file"), "data").unwrap();
+        chown(&path, Some(uid), Some(gid)).unwrap();
+        set_mode(&path, mode);
+        if name == "acl" {
+            set_group_acl(&path, ACCESS_ACL_ATTRIBUTE, 7);
+        }
+        let directory = run_as_user(OWNER, &[NAMED_GROUP], Path::new("/"), || File::open(&job).unwrap());
+        assert_eq!(get_errno(fs::metadata(&job)), EACCES, "{name}");
+        assert_eq!(get_errno(fs::read_dir(&job)), EACCES, "{name}");
+        assert_eq!(get_errno(fs::read(job.join("file"))), EACCES, "{name}");
+        assert_eq!(get_errno(fs::metadata(job.join(".."))), EACCES, "{name}");
+        assert_eq!(get_errno(fs::remove_dir(&job)), EACCES, "{name}");
+        let link = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&directory));
+        assert_eq!(fs::read_link(&link).unwrap(), job, "{name}");
+        assert_eq!(run_as_user(0, &[], Path::new(&link), std::env::current_dir).unwrap(), job, "{name}");
+    }
+}
+
+#[test]
+fn squashed_root_cannot_link_a_file_of_a_private_directory() {
+    let cluster = start_squashing_cluster(1, "defaults");
+    let path = cluster.get_path(0, "home/file");
+    let _file = run_as_user(OWNER, &[], Path::new("/"), || {
+        fs::create_dir(cluster.get_path(0, "home")).unwrap();
+        let file = open_file(&path);
+        set_mode(&path, 0o666);
+        file
+    });
+    assert_eq!(get_errno(fs::hard_link(&path, cluster.get_path(0, "link"))), EACCES);
 }
