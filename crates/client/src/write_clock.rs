@@ -49,14 +49,12 @@ pub(crate) struct WriteClock {
 }
 
 impl WriteClock {
-    /// Follows the opening of a session, whose first renewal the leader answers at once.
-    pub(crate) fn expect_sample(&self, now: BootTime) {
-        self.first_sample_deadline.get_or_init(|| now + SILENCE_TIMEOUT);
-    }
-
-    /// A write can overtake the first renewal. The wait is bounded, because writes continue in a metadata outage.
+    /// A write's grant can overtake the first renewal of a new or recovered session. The wait is bounded, because
+    /// writes continue in a metadata outage.
     pub(crate) async fn wait_for_first_sample(&self, runtime: &Runtime) {
-        if let Some(&deadline) = self.first_sample_deadline.get().filter(|_| !self.first_sample.initialized())
+        if !self.first_sample.initialized()
+            && let deadline =
+                *self.first_sample_deadline.get_or_init(|| runtime.get_boot_time() + SILENCE_TIMEOUT)
             && let timeout = deadline - runtime.get_boot_time()
             && !timeout.is_zero()
         {
@@ -79,10 +77,12 @@ impl WriteClock {
         self.estimate.lock().get_time(runtime)
     }
 
-    /// Returns the time for a write. It increases strictly, unless the cluster clock has stepped back.
-    pub(crate) fn assign_write_time(&self, runtime: &Runtime) -> Timestamp {
+    /// Returns the time for a write. It increases strictly, unless the cluster clock has stepped back. Without a
+    /// sample, it is later than the file's `change_time`.
+    pub(crate) fn assign_write_time(&self, runtime: &Runtime, change_time: Timestamp) -> Timestamp {
         let mut estimate = self.estimate.lock();
         let (now, last_time) = (estimate.get_time(runtime), estimate.last_write_time);
+        let now = if estimate.samples.is_empty() { now.advance_past(change_time) } else { now };
         estimate.last_write_time =
             if last_time.is_in_future(now) { now } else { now.advance_past(last_time) };
         estimate.last_write_time
@@ -124,8 +124,9 @@ mod tests {
     async fn write_times_increase_until_the_clock_steps_back() {
         let (clock, runtime) = (WriteClock::default(), Runtime::new(VirtualEnvironment::new()));
         renew_clock(&clock, &runtime, 100_000).await;
-        assert!(clock.assign_write_time(&runtime) < clock.assign_write_time(&runtime));
+        let assign_time = || clock.assign_write_time(&runtime, create_time(100_000));
+        assert!(assign_time() < assign_time());
         renew_clock(&clock, &runtime, 50_000).await;
-        assert_eq!(clock.assign_write_time(&runtime), create_time(50_000));
+        assert_eq!(assign_time(), create_time(50_000));
     }
 }

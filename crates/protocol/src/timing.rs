@@ -57,3 +57,6 @@ pub const SERVER_VERSION_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 pub fn shorten_by_rate_error(duration: Duration) -> Duration {
     duration.mul_f64(1.0 - MAX_CLOCK_RATE_ERROR)
 }
+
+/// Two estimates of the cluster clock that differ by more than this show a step.
+pub const CLOCK_TOLERANCE: Duration = Duration::from_millis(20);

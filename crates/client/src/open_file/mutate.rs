@@ -134,7 +134,6 @@ impl OpenFile {
             // A recovered file has no routes yet.
             self.get_writable_view(0..0).await?;
         }
-        context.write_clock.wait_for_first_sample(&context.runtime).await;
         let overwritten_range = mutation.operation.get_overwritten_range();
         let mut unrecalled_range = overwritten_range.clone();
         let mut page_ordering = PageOrdering::default();
@@ -149,6 +148,7 @@ impl OpenFile {
                 Some(_) => self.get_view(),
                 None => self.get_writable_view(0..0).await?,
             };
+            context.write_clock.wait_for_first_sample(&context.runtime).await;
             if overwritten_range.is_some()
                 && let Some(is_acknowledged) = self.wait_for_leader_recalls().await
             {
@@ -275,7 +275,7 @@ impl OpenFile {
                 deadline: sample.get_deadline(expiry),
                 page_ordering,
                 prior_sequence: attempt.prior_sequence,
-                modification_time: context.write_clock.assign_write_time(&context.runtime),
+                modification_time: context.write_clock.assign_write_time(&context.runtime, view.change_time),
                 operation,
             };
             let mut record_expiry = |expiry| {

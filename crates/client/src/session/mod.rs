@@ -13,11 +13,14 @@ pub(crate) use layout_locks::{LayoutLockReference, LayoutLockTable, SharedFile};
 pub(crate) use page_leases::{GrantTicket, LeaderLease};
 use parking_lot::Mutex;
 use stripefs_flow::Rounds;
-use stripefs_layout::{BootTime, SessionId};
+use stripefs_layout::{BootTime, SessionId, Timestamp};
 use stripefs_protocol::Call;
-use stripefs_protocol::metadata::{CloseSession, MetadataError, OpenSession, QuotaRevision, RenewSession};
+use stripefs_protocol::metadata::{
+    CloseSession, MetadataError, OpenSession, QuotaRevision, RenewSession, ReportClock,
+};
 use stripefs_protocol::timing::{
-    SESSION_POLL_INTERVAL, SESSION_TIMEOUT, UNREACHABLE_TIMEOUT, shorten_by_rate_error,
+    CLOCK_TOLERANCE, SESSION_POLL_INTERVAL, SESSION_TIMEOUT, SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT,
+    shorten_by_rate_error,
 };
 use stripefs_rpc::Lane;
 use tokio::sync::Notify;
@@ -126,7 +129,6 @@ impl Context {
             let send_time = self.runtime.get_boot_time();
             let call = OpenSession { client: self.id, description: self.options.description.clone() };
             let session = Session::new(self.call_metadata(call).await?, send_time);
-            self.write_clock.expect_sample(self.runtime.get_boot_time());
             tracing::info!(session = %session.id, "opened a session");
             self.record_session(&session);
             let session = self.sessions.set_current(session);
@@ -221,8 +223,27 @@ impl Context {
         })
     }
 
+    /// A new leader may have restarted, so that only its clients know the time. It commits no change of a file
+    /// before the next renewal has acknowledged its term.
+    async fn synchronize_clock(
+        &self,
+        mut leader_time: Timestamp,
+        mut send_time: BootTime,
+        is_new_term: bool,
+    ) -> Result<()> {
+        let time = self.write_clock.get_time(&self.runtime);
+        if is_new_term && time - leader_time > CLOCK_TOLERANCE && self.get_cluster_version().is_current() {
+            send_time = self.runtime.get_boot_time();
+            leader_time =
+                Box::pin(self.call_metadata_on_lane(Lane::Poll, ReportClock { time }, Some(SILENCE_TIMEOUT)))
+                    .await?;
+        }
+        self.write_clock.record_sample(leader_time, send_time, self.runtime.get_boot_time());
+        Ok(())
+    }
+
     async fn renew_until_end(self: &Arc<Self>, session: &Session) {
-        let mut acknowledged = None;
+        let (mut acknowledged, mut sample_term) = (None, None);
         while !session.has_ended() {
             self.cache.release_retained_opens(self.runtime.get_boot_time());
             // Only this task remains once the user has dropped every handle.
@@ -258,14 +279,17 @@ impl Context {
                     renewal.id.inspect(|id| self.sessions.version_link.record_leader_term(id.leader_term));
                     acknowledged = renewal.id;
                     session.has_asserted_locks.fetch_or(renewal.id.is_some(), Ordering::SeqCst);
-                    if let Some(leader_time) = renewal.wall_time {
-                        self.write_clock.record_sample(leader_time, send_time, self.runtime.get_boot_time());
-                    }
                     self.sessions.record_quota_revision(renewal.quota_revision);
                     self.apply_page_renewal(&renewal, send_time);
                     let revoked_files = self.sessions.layout_locks.lock().apply_renewal(&renewal);
                     for (file, generation) in revoked_files {
                         file.upgrade().into_iter().for_each(|file| file.notify_revocation(generation));
+                    }
+                    if let Some((id, leader_time)) = renewal.id.zip(renewal.wall_time) {
+                        let is_new_term = sample_term.is_some_and(|term| term != id.leader_term);
+                        if self.synchronize_clock(leader_time, send_time, is_new_term).await.is_ok() {
+                            sample_term = Some(id.leader_term);
+                        }
                     }
                 }
                 Err(error) => {

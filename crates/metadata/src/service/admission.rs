@@ -34,7 +34,9 @@ fn is_permitted(role: Role, request: &MetadataRequest) -> bool {
         MetadataRequest::Version(request) => match request {
             VersionRequest::GetReplicaVersion(_) | VersionRequest::GetClusterVersion(_) => true,
             VersionRequest::ReportServerVersion(_) => role == Role::Server,
-            VersionRequest::ReportClientVersion(_) => matches!(role, Role::Client | Role::Administrator),
+            VersionRequest::ReportClientVersion(_) | VersionRequest::ReportClock(_) => {
+                matches!(role, Role::Client | Role::Administrator)
+            }
             VersionRequest::GetUpgradeStatus(_) | VersionRequest::FinalizeUpgrade(_) => {
                 role == Role::Administrator
             }

@@ -1,12 +1,14 @@
 //! The cluster clock, which is the source of all file times. `docs/internals/protocol.md` has its guarantees.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use futures::future::join3;
+use futures::future::join4;
 use parking_lot::Mutex;
 use stripefs_consensus::ReplicatedStore;
 use stripefs_layout::{BootTime, Timestamp};
+use stripefs_protocol::timing::{CLOCK_TOLERANCE, SILENCE_TIMEOUT};
 use stripefs_runtime::Runtime;
 use tokio::sync::Notify;
 
@@ -27,6 +29,7 @@ const RECORD_INTERVAL: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The expected limit of the time between the proposal of a record and its observation by a follower.
 const OBSERVATION_DELAY: Duration = POLL_INTERVAL.saturating_mul(2);
+const ACKNOWLEDGEMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A value of the cluster clock at a local boot time.
 #[derive(Clone, Copy)]
@@ -76,40 +79,76 @@ impl ClockObserver {
         // The margin would put a correct wall clock's times into the future after every election.
         let time =
             min_time.filter(|&time| time > wall_time).map_or(wall_time, |time| time + OBSERVATION_DELAY);
-        let has_pending_resets = observed.is_some_and(|(record, _)| record.has_pending_resets);
+        let step_time = observed.and_then(|(record, _)| record.step_time);
         ClusterClock {
             runtime: runtime.clone(),
             reading: Mutex::new(Reading { time, boot_time }),
-            pending_step_count: Mutex::new(has_pending_resets.into()),
+            pending_steps: Mutex::new(step_time.map(|time| PendingSteps { time, count: 1 })),
             step_signal: Notify::new(),
+            unannounced_step_count: AtomicU64::new(0),
+            forward_step_signal: Notify::new(),
+            announcement_lock: Default::default(),
         }
     }
+}
+
+/// The steps back since the times of all unsealed files were last reset.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct PendingSteps {
+    /// The earliest time to which one of them has set the clock.
+    pub time: Timestamp,
+    count: u64,
 }
 
 /// Equals the leader's wall clock, except that it slows down instead of following a small step back.
 pub(super) struct ClusterClock {
     runtime: Runtime,
     reading: Mutex<Reading>,
-    /// The steps back since the times of all unsealed files were last reset.
-    pub pending_step_count: Mutex<u64>,
+    pub pending_steps: Mutex<Option<PendingSteps>>,
     pub step_signal: Notify,
+    /// The steps forward that a client may not know yet.
+    unannounced_step_count: AtomicU64,
+    forward_step_signal: Notify,
+    announcement_lock: tokio::sync::Mutex<()>,
 }
 
 impl ClusterClock {
     pub fn get_time(&self) -> Timestamp {
+        self.advance_time(Timestamp::default())
+    }
+
+    /// Returns the time, after a step forward to `reported_time` if that is later. Ignores a `reported_time` from which
+    /// the clock would step back again.
+    pub fn advance_time(&self, reported_time: Timestamp) -> Timestamp {
         let mut reading = self.reading.lock();
-        let (time, boot_time) = (self.runtime.get_wall_time(), self.runtime.get_boot_time());
+        let (wall_time, boot_time) = (self.runtime.get_wall_time(), self.runtime.get_boot_time());
+        let is_plausible = reported_time <= wall_time + MAX_SLEWED_OFFSET;
+        let time = if is_plausible { wall_time.max(reported_time) } else { wall_time };
         let min_time = reading.extrapolate_time(boot_time);
         if time > min_time {
             *reading = Reading { time, boot_time };
         }
+        if time - min_time > CLOCK_TOLERANCE {
+            self.unannounced_step_count.fetch_add(1, SeqCst);
+            self.forward_step_signal.notify_one();
+        }
         time.max(min_time)
+    }
+
+    pub fn has_unannounced_step(&self) -> bool {
+        self.unannounced_step_count.load(SeqCst) > 0
+    }
+
+    fn get_step_time(&self) -> Option<Timestamp> {
+        self.pending_steps.lock().map(|steps| steps.time)
     }
 
     fn step_back(&self) {
         let mut reading = self.reading.lock();
         *reading = Reading { time: self.runtime.get_wall_time(), boot_time: self.runtime.get_boot_time() };
-        *self.pending_step_count.lock() += 1;
+        let mut pending_steps = self.pending_steps.lock();
+        let steps = pending_steps.get_or_insert(PendingSteps { time: reading.time, count: 0 });
+        *steps = PendingSteps { time: steps.time.min(reading.time), count: steps.count + 1 };
         self.step_signal.notify_one();
     }
 }
@@ -117,7 +156,37 @@ impl ClusterClock {
 impl Leader {
     /// Runs until it is dropped.
     pub async fn maintain_clock(&self) {
-        join3(self.correct_large_offsets(), self.record_clock(), self.reset_times_after_steps()).await;
+        let announce_steps = async {
+            loop {
+                self.clock.forward_step_signal.notified().await;
+                self.announce_forward_step().await;
+            }
+        };
+        join4(
+            self.correct_large_offsets(),
+            self.record_clock(),
+            self.reset_times_after_steps(),
+            announce_steps,
+        )
+        .await;
+    }
+
+    /// Returns once each client has the time after the last step forward, or is silent. A change with that time
+    /// would hide the writes of a client that still has the earlier one.
+    pub async fn announce_forward_step(&self) {
+        let _guard = self.clock.announcement_lock.lock().await;
+        let step_count = self.clock.unannounced_step_count.load(SeqCst);
+        if step_count == 0 {
+            return;
+        }
+        let deadline = self.runtime.get_boot_time() + SILENCE_TIMEOUT;
+        let requests = self.with_sessions(|table| table.request_all_renewals());
+        while !self.with_sessions(|table| table.have_renewed(&requests))
+            && self.runtime.get_boot_time() < deadline
+        {
+            self.runtime.sleep(ACKNOWLEDGEMENT_POLL_INTERVAL).await;
+        }
+        self.clock.unannounced_step_count.fetch_sub(step_count, SeqCst);
     }
 
     async fn correct_large_offsets(&self) {
@@ -145,19 +214,18 @@ impl Leader {
         loop {
             let commit_record = || async {
                 let (time, boot_time) = (self.clock.get_time(), self.runtime.get_boot_time());
-                let has_pending_resets = *self.clock.pending_step_count.lock() > 0;
-                let record = ClockRecord { time, has_pending_resets };
+                let step_time = self.clock.get_step_time();
+                let record = ClockRecord { time, step_time };
                 self.commit_change::<()>(Change::RecordClock(record)).await?;
-                Ok((Reading { time, boot_time }, has_pending_resets))
+                Ok((Reading { time, boot_time }, step_time))
             };
-            let (recorded, has_pending_resets) =
-                self.retry_until_success("clock record", commit_record).await;
+            let (recorded, step_time) = self.retry_until_success("clock record", commit_record).await;
             let is_record_current = || {
                 let (time, now) = (self.clock.get_time(), self.runtime.get_boot_time());
                 let expected_time = recorded.time + (now - recorded.boot_time);
                 now - recorded.boot_time < RECORD_INTERVAL
                     && (time - expected_time).max(expected_time - time) < POLL_INTERVAL
-                    && has_pending_resets == (*self.clock.pending_step_count.lock() > 0)
+                    && step_time == self.clock.get_step_time()
             };
             while is_record_current() {
                 self.runtime.sleep(POLL_INTERVAL).await;

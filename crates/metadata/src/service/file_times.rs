@@ -20,6 +20,9 @@ struct PendingReset {
     file: FileId,
     /// Otherwise it hides no write, and keeps its times.
     had_writer: bool,
+    /// A later time may be from before the step, even if the clock has caught up while an object was unreachable.
+    /// `None` after a reset.
+    step_time: Option<Timestamp>,
 }
 
 impl Leader {
@@ -57,22 +60,26 @@ impl Leader {
 
     /// Runs until it is dropped.
     pub async fn reset_times_after_steps(&self) {
-        let step_count = &self.clock.pending_step_count;
+        let pending_steps = &self.clock.pending_steps;
         let mut pending_resets = Vec::new();
         loop {
-            while *step_count.lock() == 0 {
+            let Some(steps) = *pending_steps.lock() else {
                 self.clock.step_signal.notified().await;
-            }
-            let listed_count = *step_count.lock();
+                continue;
+            };
             let files =
                 self.retry_until_success("listing unsealed files", || self.list_unsealed_files()).await;
-            pending_resets.extend(files.into_iter().map(|file| PendingReset { file, had_writer: false }));
-            while *step_count.lock() == listed_count {
+            pending_resets.extend(files.into_iter().map(|file| PendingReset {
+                file,
+                had_writer: false,
+                step_time: Some(steps.time),
+            }));
+            while *pending_steps.lock() == Some(steps) {
                 let attempts = stream::iter(pending_resets).map(|reset| self.attempt_reset(reset));
                 let remaining = attempts.buffered(MAX_CONCURRENT_RESET_COUNT).filter_map(std::future::ready);
                 pending_resets = remaining.collect().await;
                 if pending_resets.is_empty() {
-                    *step_count.lock() -= listed_count;
+                    pending_steps.lock().take_if(|current_steps| *current_steps == steps);
                     break;
                 }
                 self.runtime.sleep(RETRY_INTERVAL).await;
@@ -103,28 +110,37 @@ impl Leader {
     }
 
     /// Returns `reset` if it needs another attempt.
-    async fn attempt_reset(&self, PendingReset { file, had_writer }: PendingReset) -> Option<PendingReset> {
+    async fn attempt_reset(&self, reset: PendingReset) -> Option<PendingReset> {
+        let PendingReset { file, had_writer, step_time } = reset;
+        let remaining_reset = |had_writer, step_time| Some(PendingReset { file, had_writer, step_time });
         let had_writer = had_writer || self.with_sessions(|table| table.locks.has_active_writer(file));
         let attempt = || async {
             let stored = match self.read_applied_rows(move |view| get_attributes(view, file)).await {
-                Err(Failure::Refused(MetadataError::File(_))) => return Ok(true),
+                Err(Failure::Refused(MetadataError::File(_))) => return Ok(None),
                 result => result?,
             };
             if !had_writer {
-                return Ok(stored.is_exact);
+                // A time that the clock passes before the next writer opens the file hides no write.
+                let is_certain = !self.with_sessions(|table| table.may_have_unknown_writers());
+                let step_time = if is_certain { Some(self.clock.get_time()) } else { step_time };
+                return Ok(remaining_reset(false, step_time).filter(|_| !stored.is_exact));
             }
             let Some((generation, write_time)) = self.controller.query_write_time(file).await else {
-                return Ok(false);
+                return Ok(remaining_reset(true, step_time));
             };
             let change_time = stored.change_time.max(write_time.unwrap_or(stored.change_time));
-            if !change_time.is_in_future(self.clock.get_time()) {
-                return Ok(true);
+            let now = self.clock.get_time();
+            let is_suspect = |time: Timestamp| time.is_in_future(step_time.unwrap_or(now));
+            if !is_suspect(change_time) {
+                return Ok(None);
             }
-            // This has no effect if the generation has changed, which the next attempt finds out.
+            let write_time = write_time.map(|time| if is_suspect(time) { Timestamp::MAX } else { time });
             self.commit_time_reset(ResetTimes { file, generation, change_time, write_time }).await?;
-            Ok(false)
+            // The reset has no effect if the generation has changed.
+            let current = self.read_applied_rows(move |view| Ok(get_file_summary(view, file)?)).await?;
+            let is_reset = current.is_some_and(|summary| summary.change_time >= now);
+            Ok(remaining_reset(true, step_time.filter(|_| !is_reset && write_time == Some(Timestamp::MAX))))
         };
-        let is_finished = self.retry_until_success("time reset", attempt).await;
-        (!is_finished).then_some(PendingReset { file, had_writer })
+        self.retry_until_success("time reset", attempt).await
     }
 }

@@ -287,7 +287,12 @@ impl Leader {
             ),
             None => None,
         };
-        let command = Command { term: self.term, time: self.clock.get_time(), change };
+        let mut time = self.clock.get_time();
+        if id.is_some() && self.clock.has_unannounced_step() {
+            Box::pin(self.announce_forward_step()).await;
+            time = self.clock.get_time();
+        }
+        let command = Command { term: self.term, time, change };
         let result = self.propose_before_deadline(id, commit_command(&*self.store, version, command)).await;
         self.controller.notify_state_changed();
         result

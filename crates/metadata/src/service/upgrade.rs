@@ -63,6 +63,11 @@ impl Leader {
                 self.with_sessions(|table| table.record_version(&report));
                 encode_response::<ReportClientVersion>(committed)
             }
+            VersionRequest::ReportClock(report) => {
+                encode_response::<stripefs_protocol::metadata::ReportClock>(
+                    self.clock.advance_time(report.time),
+                )
+            }
             VersionRequest::GetUpgradeStatus(_) => {
                 encode_response::<GetUpgradeStatus>(self.get_upgrade_status().await?)
             }

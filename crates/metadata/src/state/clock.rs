@@ -8,14 +8,24 @@ use stripefs_controller_state::{
 use stripefs_layout::Timestamp;
 use stripefs_protocol::metadata::ResetTimes;
 
+use super::tables::CLOCK;
 use crate::failure::Result;
 use crate::namespace::get_inode;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ClockRecord {
     pub time: Timestamp,
-    /// The clock has stepped back, and unsealed files may still have times from before the step.
-    pub has_pending_resets: bool,
+    /// The clock has stepped back to this time, and unsealed files may still have times from before the step.
+    pub step_time: Option<Timestamp>,
+}
+
+/// Makes the next leader continue after `time`, even if no client remains to report it. The record exists only after
+/// the finalization of version 5.
+pub(super) fn advance_record(transaction: &mut dyn Transaction, time: Timestamp) -> Result<()> {
+    if let Some(record) = CLOCK.get_row(transaction, &())?.filter(|record| record.time < time) {
+        CLOCK.put_row(transaction, &(), &ClockRecord { time, ..record });
+    }
+    Ok(())
 }
 
 /// A regular file has the latest of the times of its inode, its record and its objects, so this replaces all three.

@@ -419,6 +419,7 @@ fn apply_once(
         }
     }
     let mut is_final = true;
+    let records_time = new_request.is_some() || matches!(change, Change::EndSession(_));
     let is_limited = change.is_limited_by_quotas();
     let closed_file = if let Change::RenameOverClosedFile(_, file) = change { Some(file) } else { None };
     // The commands of earlier versions must keep their effect.
@@ -441,6 +442,9 @@ fn apply_once(
     })?;
     if reply.is_err() {
         transaction.roll_back_command();
+    }
+    if records_time && reply.is_ok() {
+        clock::advance_record(transaction, time)?;
     }
     if let Some((record, id)) = new_request.filter(|_| is_final) {
         record_reply(transaction, record, id, &reply);

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{ClientId, ClusterVersion, SessionId};
+use stripefs_layout::{ClientId, ClusterVersion, SessionId, Timestamp};
 
 use super::{ClientDescription, MetadataError, MetadataRequest};
 use crate::define_requests;
@@ -16,6 +16,7 @@ define_requests! {
         ReportClientVersion => CommittedVersion,
         GetUpgradeStatus => UpgradeStatus,
         FinalizeUpgrade => UpgradeStatus,
+        ReportClock => Timestamp,
     }
 }
 
@@ -57,6 +58,12 @@ pub struct GetUpgradeStatus;
 /// Raises the committed version to the leader's, unless a node blocks that. Returns the status afterwards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FinalizeUpgrade;
+
+/// Advances a new leader's cluster clock to the client's estimate of the previous leader's. Returns the leader's time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportClock {
+    pub time: Timestamp,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeVersion {

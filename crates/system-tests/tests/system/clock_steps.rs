@@ -6,9 +6,11 @@ use std::time::Duration;
 use stripefs_client::*;
 use stripefs_metadata::MetadataOptions;
 use stripefs_protocol::metadata::{FinalizeUpgrade, MetadataRequest, SessionRequest};
+use stripefs_protocol::storage::StorageRequest;
 use stripefs_runtime::Environment;
 
 use crate::fixture::*;
+use crate::worker::Worker;
 
 const STEP_SECONDS: i64 = 3600;
 const SEAL_SECONDS: u64 = 120;
@@ -202,9 +204,7 @@ async fn the_clock_continues_across_a_leader_change_just_after_the_finalization(
     assert!(change_mode(&client, FileId::ROOT).await.change_time > old.change_time);
 }
 
-/// Its last assertion shows a known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the change time has not advanced")]
 async fn times_advance_after_a_restart_of_a_leader_whose_clock_is_behind() {
     let (cluster, client, _file) = write_in_future(false).await;
     // The last record of the clock is then 6 s old.
@@ -323,4 +323,109 @@ async fn a_write_before_the_first_renewal_advances_the_time() {
     });
     open_striped(&other_client, 3).await.write_at(2 * UNIT, create_data(2, 1)).await.unwrap();
     assert!(file.get_attributes().await.unwrap().modification_time > old.modification_time);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_leader_continues_after_the_writes_of_the_outage() {
+    let (cluster, client, file) = write_in_future(false).await;
+    cluster.consensus.set_leader(None, Default::default());
+    sleep_seconds(4).await;
+    file.write_at(0, create_data(2, 1)).await.unwrap();
+    let write_time = cluster.environment.get_wall_time();
+    cluster.environment.set_wall_offset((STEP_SECONDS - 10) as _);
+    cluster.restart_metadata();
+    let change_time = change_mode(&client, FileId::ROOT).await.change_time;
+    assert!(change_time > write_time, "change_time={change_time:?}, write_time={write_time:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_leader_continues_after_the_changes_of_a_closed_session() {
+    let (cluster, client, file) = write_in_future(false).await;
+    sleep_seconds(5).await;
+    let old = change_mode(&client, FileId::ROOT).await;
+    file.close().await.unwrap();
+    client.close().await.unwrap();
+    cluster.environment.set_wall_offset((STEP_SECONDS - 5) as _);
+    cluster.restart_metadata();
+    let new = change_mode(&cluster.start_client(WaitPolicy::Timeout).0, FileId::ROOT).await;
+    assert!(new.change_time > old.change_time, "from {old:?} to {new:?}");
+}
+
+/// Asserts that a write after a step forward and a `chmod` advances the change time.
+async fn write_after_forward_step(renewal_fault: fn() -> Fault) {
+    let cluster = Cluster::start().await;
+    let ((client, link), (other_client, _)) =
+        (cluster.start_client(WaitPolicy::Timeout), cluster.start_client(WaitPolicy::Timeout));
+    let file = open_striped(&client, 3).await;
+    file.write_at(0, create_data(1, 1)).await.unwrap();
+    link.set_interceptor(move |request| match request {
+        Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_))) => renewal_fault(),
+        _ => Fault::None,
+    });
+    sleep_seconds(3).await;
+    cluster.environment.set_wall_offset(STEP_SECONDS as _);
+    let old = change_mode(&other_client, file.get_id()).await;
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    file.write_at(0, create_data(2, 1)).await.unwrap();
+    let new = other_client.get_attributes(old.file).await.unwrap();
+    assert!(new.change_time > old.change_time, "the change time has not advanced: from {old:?} to {new:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_just_after_a_step_forward_advances_the_change_time() {
+    write_after_forward_step(|| Fault::None).await;
+}
+
+/// Its last assertion shows a known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the change time has not advanced")]
+async fn a_write_of_a_cut_off_client_after_a_step_forward_advances_the_change_time() {
+    write_after_forward_step(|| Fault::Refuse).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_workers_write_before_its_first_renewal_advances_the_time() {
+    let cluster = Cluster::start().await;
+    cluster.environment.set_wall_offset(STEP_SECONDS as _);
+    let worker = Worker::start(&cluster).await;
+    worker.file.write_at(0, create_data(1, 3 * UNIT)).await.unwrap();
+    sleep_seconds(3).await;
+    worker.file.write_at(0, create_data(2, 1)).await.unwrap();
+    let old = worker.file.get_attributes().await.unwrap();
+    worker.kill_during(async |_| sleep_seconds(1).await).await;
+    cluster.environment.set_wall_offset((STEP_SECONDS - 10) as _);
+    let worker = worker.replace(&cluster);
+    worker.link.set_interceptor(|request| match request {
+        Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_))) => {
+            Fault::DelayReply(Duration::from_millis(500))
+        }
+        _ => Fault::None,
+    });
+    worker.file.write_at(2 * UNIT, create_data(3, 1)).await.unwrap();
+    assert!(worker.file.get_attributes().await.unwrap().modification_time > old.modification_time);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_changes_the_times_if_the_leader_reaches_no_object_until_the_clock_has_caught_up() {
+    for changes_leader in [false, true] {
+        let (cluster, _client, file) = write_in_future(false).await;
+        let old = file.get_attributes().await.unwrap();
+        let link = cluster.metadata_link.as_ref().unwrap();
+        link.set_interceptor(|request| match request {
+            Request::Storage(StorageRequest::StatObject(_)) => Fault::Refuse,
+            _ => Fault::None,
+        });
+        cluster.environment.set_wall_offset((STEP_SECONDS - 60) as _);
+        write_and_wait(&cluster).await;
+        if changes_leader {
+            change_leader(&cluster, STEP_SECONDS - 60).await;
+        }
+        link.set_interceptor(|_| Fault::None);
+        sleep_seconds(10).await;
+        let new = file.get_attributes().await.unwrap();
+        assert!(
+            new.modification_time > old.modification_time && new.change_time > old.change_time,
+            "changes_leader={changes_leader}: from {old:?} to {new:?}"
+        );
+    }
 }

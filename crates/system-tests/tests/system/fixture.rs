@@ -199,6 +199,8 @@ pub struct Cluster {
     pub consensus: Arc<MemoryCluster>,
     /// In the order of the server IDs.
     pub server_links: Vec<Arc<Link>>,
+    /// Of the first metadata process.
+    pub metadata_link: Option<Arc<Link>>,
     pub disks: Vec<Arc<MemoryStore>>,
     /// How long each disk takes for one change, in addition to the latency of a flush.
     pub change_durations: Vec<Arc<Mutex<Duration>>>,
@@ -230,6 +232,7 @@ impl Cluster {
             services: Services::default(),
             consensus: MemoryCluster::new(Arc::new(MetadataStateMachine), &[get_address(METADATA_HOST)]),
             server_links: Vec::new(),
+            metadata_link: None,
             disks,
             change_durations,
             tier: MemoryTier::new(runtime.clone()),
@@ -237,6 +240,7 @@ impl Cluster {
         cluster.consensus.set_leader(Some(0), LeaderChange::default());
         let store = cluster.consensus.open_store(0, runtime.clone());
         let link = cluster.create_link(Role::Server, METADATA_HOST);
+        cluster.metadata_link = Some(link.clone());
         options.controller.default_tier = Some(TierLocation::Directory { path: "/tier".into() });
         if let Ok(seed) = std::env::var(SEED_VARIABLE) {
             options.controller.placement_seed.get_or_insert(seed.parse().unwrap());

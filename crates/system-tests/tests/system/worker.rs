@@ -16,8 +16,8 @@ pub const INFINITE_DELAY: Duration = Duration::from_secs(1_000_000);
 pub struct Worker {
     memory: SharedMemory,
     client: Client,
-    link: Arc<Link>,
-    file: Arc<File>,
+    pub link: Arc<Link>,
+    pub file: Arc<File>,
 }
 
 fn recover_files(client: &Client, memory: &SharedMemory) -> Vec<File> {

@@ -177,7 +177,15 @@ impl SessionTable {
 
     /// Answers the renewals of the sessions that hold `files` at once. Returns each session with the number of that answer.
     pub fn request_renewals(&mut self, files: &[FileId]) -> Vec<(SessionId, u64)> {
-        let ids = BTreeSet::from_iter(files.iter().flat_map(|&file| self.locks.list_sessions(file)));
+        self.notify_sessions(files.iter().flat_map(|&file| self.locks.list_sessions(file)).collect())
+    }
+
+    /// Like [`Self::request_renewals`], for every session.
+    pub fn request_all_renewals(&mut self) -> Vec<(SessionId, u64)> {
+        self.notify_sessions(self.sessions.keys().copied().collect())
+    }
+
+    fn notify_sessions(&mut self, ids: BTreeSet<SessionId>) -> Vec<(SessionId, u64)> {
         let request_renewal = |id| {
             let session = self.sessions.get_mut(&id)?;
             session.notify_client();
