@@ -113,7 +113,7 @@ pub struct CodingGroup {
     pub shards: Vec<ShardRoute>,
     /// A codeword gets as many data fragments as keeps them about this large. Data for fewer than two stays inline.
     pub min_fragment_length: u32,
-    /// Belongs to frozen objects, and takes no new codewords.
+    /// Takes no new codewords, because it belongs to frozen objects or a recode replaces it.
     pub is_frozen: bool,
     /// These shards and the file's primaries are not all in one pool.
     pub spans_pools: bool,
@@ -141,7 +141,8 @@ pub struct PutFragment {
     pub capability: Option<Capability>,
     /// `None` is an application's write.
     pub priority: Option<CopyPriority>,
-    /// The writer is probably replacing data. It only affects the pace of a running copy.
+    /// The writer is probably replacing data. That affects the pace of a running copy. From a server, it marks a recode,
+    /// which has reserved no space.
     pub is_overwrite: bool,
     /// From [`CodingGroup::spans_pools`], unless the write is known to replace data. The primary's budget may then be that of another pool.
     pub spans_pools: bool,

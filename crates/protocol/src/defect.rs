@@ -45,6 +45,10 @@ pub enum CodingDefect {
     ReadMissingAsHole,
     /// A read that lacks fragments fails without asking for newer references.
     FailReadAtOnce,
+    /// A primary commits a recoded range although a write has changed it since its read.
+    RecodeChangedRange,
+    /// A recode ends with its first object.
+    FinishPartialRecode,
 }
 
 impl CodingDefect {

@@ -23,6 +23,7 @@ pub mod page_lease;
 mod payload;
 pub mod peer;
 mod placeholder;
+pub mod recode;
 mod reference_encoding;
 mod slice_encoding;
 pub mod storage;

@@ -27,6 +27,7 @@ use crate::page_lease::{
     CoordinatorId, HolderDigest, PageOrdering, PollRecalls, PublishChange, Recalls, ReleasePageLease,
     SizeBound, Subscribe, Subscribed, Subscription, Unsubscribe,
 };
+use crate::recode::{RecodeObject, RecodeStatus};
 use crate::verification::{
     CodewordCheck, ListReplicaSlices, RestoreFragment, SharedSlicePage, VerifyReferences,
 };
@@ -82,6 +83,7 @@ define_requests! {
         ProbeReplacementTier => (),
         ListReplicaSlices => SharedSlicePage,
         MapBacking => Option<u64>,
+        RecodeObject => RecodeStatus,
     }
 }
 

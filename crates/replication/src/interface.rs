@@ -1,9 +1,11 @@
 //! The inputs and outputs of a [`crate::Replica`].
 
+use std::ops::Range;
 use std::time::Duration;
 
-use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId, Sequence, Timestamp};
+use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId, Sequence, Timestamp, Version};
 use stripefs_protocol::VersionSet;
+use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::{Extent, Mutation, ObjectAttributes, WriteId, WriteTable};
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
@@ -74,6 +76,17 @@ pub enum RequestKind {
     ReadAttributes,
     /// Like `ReadData`, but any later generation answers it too, and only from committed versions.
     ReadReferences,
+    /// From the primary's own server. It is valid only in exactly the request's epoch and generation.
+    Recode(RecodeRequest),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum RecodeRequest {
+    /// A complete primary refuses it with a `RangeConflict`, once it has committed that version.
+    Watch(Range<u64>),
+    /// Stores the bytes that the range had at `watch` again, as a write without an ID or a time, and ends the watch.
+    /// Any change of the range since then refuses it with a `RangeConflict`.
+    Write { offset: u64, data: Content, watch: Version },
 }
 
 /// A client's request. `token` comes back in exactly one [`Output::Reply`].

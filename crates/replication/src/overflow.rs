@@ -3,7 +3,7 @@
 //! The file ended before the overflow when its append took effect, so any write there is newer. A primary has
 //! no index of the written ranges. It therefore refuses a copy below the object's size and starts to watch that
 //! range, and its client then maps the holes and copies only those. The write-back of scattered bytes uses the
-//! same watch to read, merge and write a range atomically.
+//! same watch to read, merge and write a range atomically, and so does a recode.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -29,6 +29,12 @@ impl RangeWatches {
     pub fn start_watch(&mut self, start: Version, range: Range<u64>) {
         self.0.push_front(Watch { start, range, written_ranges: Vec::new() });
         self.0.truncate(MAX_WATCH_COUNT);
+    }
+
+    pub fn end_watch(&mut self, start: Version, range: &Range<u64>) {
+        if let Some(index) = self.0.iter().position(|watch| watch.start == start && watch.range == *range) {
+            self.0.remove(index);
+        }
     }
 
     /// Follows each mutation that stores or erases `range`.

@@ -16,7 +16,7 @@ use crate::local::LocalReplica;
 use crate::overflow::RangeWatches;
 use crate::progress::{MemberFailure, MemberProgress};
 use crate::requests::{Blocker, Requests, Uncommitted, UnconfirmedRead};
-use crate::{Defect, MutationRequest, Record, Reply, Request, RequestKind};
+use crate::{Defect, MutationRequest, RecodeRequest, Record, Reply, Request, RequestKind};
 
 /// The tail is held in memory and sent whole in an activation, so new mutations wait at these limits.
 const MAX_TAIL_BYTES: u64 = 16 * MIB;
@@ -132,7 +132,7 @@ impl Primary {
             return requests.defer_request(request, Blocker::NotReady, tick_count);
         }
         match &request.kind {
-            RequestKind::Mutate(_) | RequestKind::Fill(_) if self.is_provisional => {
+            RequestKind::Mutate(_) | RequestKind::Fill(_) | RequestKind::Recode(_) if self.is_provisional => {
                 requests.defer_request(request, Blocker::NotReady, tick_count);
             }
             RequestKind::Mutate(mutation) => {
@@ -155,15 +155,19 @@ impl Primary {
                     requests.unassigned.push_back(request);
                 }
             }
-            RequestKind::Fill(Mutation::Fill { .. }) if self.find_space_problem(local).is_some() => {
+            // A recoded reference frees more space than it takes.
+            RequestKind::Fill(Mutation::Fill { .. })
+            | RequestKind::Recode(RecodeRequest::Write { data: Content::Bytes(_), .. })
+                if self.find_space_problem(local).is_some() =>
+            {
                 requests.defer_request(request, Blocker::NoSpace, tick_count);
             }
-            RequestKind::Fill(_) => requests.unassigned.push_back(request),
-            RequestKind::ReadData | RequestKind::ReadReferences
+            RequestKind::ReadData | RequestKind::ReadReferences | RequestKind::Recode(_)
                 if local.durable.get_complete_epoch() != Some(self.epoch) && !skips_completion =>
             {
                 requests.defer_request(request, Blocker::NotReady, tick_count);
             }
+            RequestKind::Fill(_) | RequestKind::Recode(_) => requests.unassigned.push_back(request),
             RequestKind::ReadData | RequestKind::ReadReferences | RequestKind::ReadAttributes => {
                 // A write that is past its deadline may have been reported as failed, and must not take
                 // effect after a read that began later.
@@ -222,6 +226,7 @@ impl Primary {
                     )
                 }
                 RequestKind::Fill(mutation) => self.assign_fill(local, requests, request.token, mutation),
+                RequestKind::Recode(_) => self.assign_recode(local, requests, request),
                 _ => self.assign_mutation(local, requests, request),
             }
         }
@@ -309,6 +314,45 @@ impl Primary {
         };
         let result = Ok(Reply::Mutated { offset: 0 });
         match version {
+            Some(version) => requests.uncommitted.push_back(Uncommitted { token, version, result }),
+            None => local.send_reply(token, result),
+        }
+    }
+
+    fn assign_recode<T>(
+        &mut self,
+        local: &mut LocalReplica<T>,
+        requests: &mut Requests<T>,
+        request: Request<T>,
+    ) {
+        let Request { token, route_epoch, generation, kind: RequestKind::Recode(recode) } = request else {
+            return;
+        };
+        // A later generation may have truncated the range, fenced the fragments, or ended the recode.
+        if generation != self.head.generation {
+            return local
+                .send_reply(token, Err(StorageError::StaleGeneration { current: self.head.generation }));
+        } else if route_epoch != self.epoch {
+            return local.refuse_as_not_primary(token);
+        }
+        let last = Version { epoch: self.epoch, sequence: local.state.get_last_sequence() };
+        let result = match recode {
+            RecodeRequest::Watch(range) if range.is_empty() => Err(StorageError::RangeConflict(last)),
+            RecodeRequest::Watch(range) => Err(self.start_watch(local, range)),
+            RecodeRequest::Write { offset, data, watch } => {
+                let range = offset..offset.saturating_add(data.get_length());
+                let is_unchanged = self.range_watches.is_unchanged(watch, &range)
+                    || CodingDefect::RecodeChangedRange.is_injected();
+                self.range_watches.end_watch(watch, &range);
+                if !is_unchanged || range.end > self.head.size {
+                    return local.send_reply(token, Err(StorageError::RangeConflict(last)));
+                }
+                // It changes no byte of the file, so no read has to wait for it.
+                self.append_entry(local, None, Mutation::Write { offset, data }, BootTime(u64::MAX));
+                Ok(Reply::Mutated { offset })
+            }
+        };
+        match local.state.tail.back().map(|entry| entry.version) {
             Some(version) => requests.uncommitted.push_back(Uncommitted { token, version, result }),
             None => local.send_reply(token, result),
         }

@@ -2,7 +2,7 @@
 
 use stripefs_layout::{Epoch, Generation};
 use stripefs_protocol::VersionSet;
-use stripefs_protocol::history::{CommittedPrefix, Extent};
+use stripefs_protocol::history::{CommittedPrefix, Entry, Extent, Mutation};
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::peer::{Activation, MemberMessage, PeerBody, PeerMessage, Refusal};
@@ -77,6 +77,15 @@ impl<T> Replica<T> {
     /// Returns whether the replica is a primary whose activation is durable.
     pub fn is_serving(&self) -> bool {
         matches!(&self.role, Role::Primary(primary) if self.local.get_durable_sequence(primary.epoch).is_some())
+    }
+
+    /// Returns whether a recode in `route_epoch` or earlier may have freed codewords to which the committed extents refer.
+    pub fn may_lack_recodes(&self, route_epoch: Epoch) -> bool {
+        let state = &self.local.state;
+        let is_recode =
+            |entry: &Entry| entry.write_id.is_none() && matches!(entry.mutation, Mutation::Write { .. });
+        state.activated_epoch < route_epoch.max(self.local.options.rollback_epoch)
+            || state.tail.iter().any(is_recode)
     }
 
     /// Returns whether [`Self::handle_tick`] has anything to do.

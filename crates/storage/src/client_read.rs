@@ -59,13 +59,20 @@ impl ClientRead {
 
     /// Answers from the store alone if that is in the request's sealed generation, whose data never changes.
     /// The range and the capability must have been checked.
-    pub fn start_leased_read(self: &Arc<Self>, target: &Arc<Target>, responder: Responder) {
+    /// Its references change with a recode, and a client fails the read if it keeps getting freed ones.
+    pub fn start_leased_read(
+        self: &Arc<Self>,
+        target: &Arc<Target>,
+        may_lack_recodes: bool,
+        responder: Responder,
+    ) {
         let (read, target) = (self.clone(), target.clone());
         self.submit_read(target.clone(), move || match read.read_store(&target) {
             Ok(output)
                 if output.generation == read.access.capability.generation
                     && output.is_complete
-                    && output.unfilled_ranges.is_empty() =>
+                    && output.unfilled_ranges.is_empty()
+                    && (output.references.is_empty() || !may_lack_recodes) =>
             {
                 read.finish_read(&target, Ok(output), None, responder)
             }

@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use stripefs_engine::ReplicaInfo;
-use stripefs_layout::{ClientId, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ReplicaId, ShardId};
+use stripefs_layout::{ClientId, Epoch, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ReplicaId, ShardId};
+use stripefs_protocol::Frame;
 use stripefs_protocol::coding::ListReferences;
 use stripefs_protocol::history::Data;
 use stripefs_protocol::page_lease::{Footprint, Subscribe, Subscribed, Unsubscribe};
@@ -15,6 +16,7 @@ use stripefs_protocol::storage::{
 use stripefs_protocol::timing::WRITE_ATTEMPT_LIFETIME;
 use stripefs_replication::{Reply, Request, RequestKind};
 use stripefs_rpc::Responder;
+use tokio::sync::oneshot;
 
 use crate::backing::complete_map;
 use crate::client_read::ClientRead;
@@ -28,7 +30,7 @@ const MAX_MAPPED_RANGE_COUNT: usize = 1024;
 
 /// What a request still needs once the state machine has answered it.
 pub(crate) enum Continuation {
-    /// `None` for a fill.
+    /// `None` for a fill or a recode.
     Mutate(Option<ClientChange>),
     Subscribe(Box<Subscribe>),
     Unsubscribe(Box<Unsubscribe>),
@@ -128,6 +130,28 @@ impl Target {
         });
     }
 
+    /// Returns the answer to a mutation that this server has created.
+    pub(crate) async fn submit_local_request(
+        self: &Arc<Self>,
+        replica: ReplicaId,
+        (route_epoch, generation): (Epoch, Generation),
+        kind: RequestKind,
+    ) -> Result<(), StorageError> {
+        let (sender, receiver) = oneshot::channel::<Frame>();
+        let responder = Responder::new(move |reply| drop(sender.send(reply)));
+        self.run_action(replica, None, move |driver| match driver {
+            Ok(driver) => {
+                let token = Token { responder, continuation: Continuation::Mutate(None) };
+                driver
+                    .replica
+                    .handle_request(driver.conditions, Request { token, route_epoch, generation, kind });
+            }
+            Err(error) => respond_with_error(responder, error),
+        });
+        let reply = receiver.await.ok().and_then(|reply| reply.decode::<Result<MutateResponse, _>>().ok());
+        reply.unwrap_or(Err(StorageError::NotReady)).map(drop)
+    }
+
     fn pass_to_replica(
         self: &Arc<Self>,
         access: ObjectAccess,
@@ -168,7 +192,8 @@ impl Target {
                 }
                 if let Continuation::Read(read) = &token.continuation {
                     if read.is_leased {
-                        return read.start_leased_read(&target, token.responder);
+                        let may_lack_recodes = driver.replica.may_lack_recodes(access.epoch);
+                        return read.start_leased_read(&target, may_lack_recodes, token.responder);
                     }
                     read.start_early_read(&target);
                     // It may have the whole range in versions after those that it lacks, whose sources may never return.

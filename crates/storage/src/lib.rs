@@ -22,6 +22,7 @@ mod options;
 mod page_leases;
 mod read_only_lease;
 mod read_queue;
+mod recode;
 mod references;
 mod registration;
 mod repair;

@@ -16,6 +16,7 @@ use stripefs_protocol::metadata::DiskHealth;
 use stripefs_protocol::metadata::{MetadataError, ReportStop, Traffic};
 use stripefs_protocol::page_lease::{CoordinatorId, Footprint, PeerEnvelope, SubscriptionHandover};
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
+use stripefs_protocol::recode::RecodeObject;
 use stripefs_protocol::storage::{
     CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, FindAbsentReplicas, FindDamagedReplicas,
     FindOutdatedReplicas, Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, ProbeServer, Read,
@@ -458,6 +459,11 @@ impl Service for StorageServer {
             StorageRequest::FillObject(call) => {
                 self.spawn_call::<FillObject, _>(call.primary.target, responder, |target| {
                     run_fill(target, call)
+                });
+            }
+            StorageRequest::RecodeObject(call) => {
+                self.spawn_call::<RecodeObject, _>(call.primary.target, responder, |target| {
+                    crate::recode::run_recode(target, call)
                 });
             }
             StorageRequest::MapBacking(call) => {

@@ -103,6 +103,35 @@ impl SealedFile<'_> {
         }
         let Some((first, last)) = data_ranges.first().zip(data_ranges.last()) else { return Ok(Vec::new()) };
         let (start, end) = (first.start, last.end);
+        let bytes = self.read_bytes(object, start..end).await?;
+        // A client reads zeros after the end of the response.
+        let clamp = |offset: u64| bytes.len().min((offset - start) as usize);
+        let parts =
+            data_ranges.iter().map(|data| (data.start, bytes.slice(clamp(data.start)..clamp(data.end))));
+        Ok(parts.filter(|(_, data)| !data.is_empty()).collect())
+    }
+
+    /// A recode frees codewords of a sealed file, so one counts as lost only if the object still refers to it.
+    async fn read_bytes(&self, object: ObjectId, range: Range<u64>) -> Result<Bytes, SourceFailure> {
+        let mut response = self.read_object(object, range.clone()).await?;
+        loop {
+            let result = self.resolve_references(object, range.start, &response).await;
+            if let Err(StorageError::BackingLost { .. }) = result {
+                let previous =
+                    std::mem::replace(&mut response, self.read_object(object, range.clone()).await?);
+                if previous.references != response.references {
+                    continue;
+                }
+            }
+            return result.map_err(|error| SourceFailure(object, error));
+        }
+    }
+
+    async fn read_object(
+        &self,
+        object: ObjectId,
+        Range { start, end }: Range<u64>,
+    ) -> Result<ReadResponse, SourceFailure> {
         let flow = Flow::new(Class::Rebalance, self.grant.capability.file.0);
         let credit = self
             .target
@@ -123,15 +152,7 @@ impl SealedFile<'_> {
         if !response.data.is_intact() {
             return Err(SourceFailure(object, StorageError::ChecksumMismatch));
         }
-        let bytes = self
-            .resolve_references(object, start, &response)
-            .await
-            .map_err(|error| SourceFailure(object, error))?;
-        // A client reads zeros after the end of the response.
-        let clamp = |offset: u64| bytes.len().min((offset - start) as usize);
-        let parts =
-            data_ranges.iter().map(|data| (data.start, bytes.slice(clamp(data.start)..clamp(data.end))));
-        Ok(parts.filter(|(_, data)| !data.is_empty()).collect())
+        Ok(response)
     }
 
     /// Returns the bytes of `response`, which `object` has sent for a read from `offset`.

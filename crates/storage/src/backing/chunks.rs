@@ -8,19 +8,17 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use stripefs_flow::Credit;
-use stripefs_layout::{Epoch, Generation, intersect_ranges, subtract_ranges};
+use stripefs_layout::{Epoch, Generation, Stripe, intersect_ranges, subtract_ranges};
+use stripefs_protocol::Payload;
 use stripefs_protocol::backing::BackingSource;
 use stripefs_protocol::history::Mutation;
-use stripefs_protocol::storage::{CopyPriority, MutateResponse, StorageError};
-use stripefs_protocol::{Frame, Payload};
-use stripefs_replication::{Request, RequestKind};
-use stripefs_rpc::Responder;
-use tokio::sync::{SetOnce, oneshot};
+use stripefs_protocol::storage::{CopyPriority, StorageError};
+use stripefs_replication::RequestKind;
+use tokio::sync::SetOnce;
 
 use super::detached::RETENTION_TIME;
 use super::source::Pieces;
 use super::{BackedObject, list_overlaps, read_replica};
-use crate::client_requests::{Continuation, Token, respond_with_error};
 
 /// With more chunks in memory, the source is faster than the object's disks.
 const MAX_UNSTORED_CHUNK_COUNT: usize = 64;
@@ -85,18 +83,25 @@ fn join_pieces(pieces: &[(u64, Payload)]) -> Pieces {
     groups.map(join_group).collect()
 }
 
+/// Returns the whole chunks that share a byte with `range`, in ascending order. A chunk is a contiguous part of `stripe`
+/// between two multiples of `chunk_bytes`.
+pub(crate) fn list_chunks(
+    stripe: Stripe,
+    chunk_bytes: u64,
+    range: Range<u64>,
+) -> impl Iterator<Item = Range<u64>> {
+    let find_chunk = move |offset: u64| {
+        let start = stripe.find_owned_range(offset..range.end)?.start;
+        let aligned_start = start - start % chunk_bytes;
+        let mut chunks = stripe.list_owned_ranges(aligned_start..aligned_start.saturating_add(chunk_bytes));
+        chunks.find(|chunk| chunk.contains(&start))
+    };
+    std::iter::successors(find_chunk(range.start), move |previous| find_chunk(previous.end))
+}
+
 impl BackedObject {
-    /// Returns the whole chunks that share a byte with `range`, in ascending order.
-    pub(super) fn list_chunks(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> + '_ {
-        let chunk_bytes = self.chunk_bytes;
-        let find_chunk = move |offset: u64| {
-            let start = self.stripe.find_owned_range(offset..range.end)?.start;
-            let aligned_start = start - start % chunk_bytes;
-            let mut chunks =
-                self.stripe.list_owned_ranges(aligned_start..aligned_start.saturating_add(chunk_bytes));
-            chunks.find(|chunk| chunk.contains(&start))
-        };
-        std::iter::successors(find_chunk(range.start), move |previous| find_chunk(previous.end))
+    pub(super) fn list_chunks(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        list_chunks(self.stripe, self.chunk_bytes, range)
     }
 
     /// Starts to copy the chunk `range`, unless that is under way. `credit` is that of the background fill.
@@ -283,21 +288,7 @@ impl BackedObject {
         mutation: Mutation,
         generation: Generation,
     ) -> Result<(), StorageError> {
-        let (sender, receiver) = oneshot::channel::<Frame>();
-        let responder = Responder::new(move |reply| drop(sender.send(reply)));
-        self.target.run_action(self.replica, None, move |driver| match driver {
-            Ok(driver) => {
-                let request = Request {
-                    token: Token { responder, continuation: Continuation::Mutate(None) },
-                    route_epoch: Epoch::default(),
-                    generation,
-                    kind: RequestKind::Fill(mutation),
-                };
-                driver.replica.handle_request(driver.conditions, request);
-            }
-            Err(error) => respond_with_error(responder, error),
-        });
-        let reply = receiver.await.ok().and_then(|reply| reply.decode::<Result<MutateResponse, _>>().ok());
-        reply.unwrap_or(Err(StorageError::NotReady)).map(drop)
+        let kind = RequestKind::Fill(mutation);
+        self.target.submit_local_request(self.replica, (Epoch::default(), generation), kind).await
     }
 }

@@ -29,14 +29,14 @@ impl ShardRoutes {
             is_overwrite: false,
         }
     }
+}
 
-    /// Returns a length whose codewords have all data fragments, or 0 if no group takes any.
-    pub fn get_codeword_bytes(&self) -> u64 {
-        self.groups.iter().find(|group| !group.is_frozen).map_or(0, |group| {
-            let length = u64::from(group.geometry.data_count) * u64::from(group.min_fragment_length);
-            length.next_power_of_two().max(MIB)
-        })
-    }
+/// Returns a length whose codewords have all data fragments, or 0 if no group takes any.
+pub(crate) fn compute_codeword_bytes(groups: &[CodingGroup]) -> u64 {
+    groups.iter().find(|group| !group.is_frozen).map_or(0, |group| {
+        let length = u64::from(group.geometry.data_count) * u64::from(group.min_fragment_length);
+        length.next_power_of_two().max(MIB)
+    })
 }
 
 impl BackedObject {

@@ -19,6 +19,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+pub(crate) use chunks::list_chunks;
+pub(crate) use coded::compute_codeword_bytes;
 pub(crate) use fill::run_fill;
 pub(crate) use frozen::serve_replica_map;
 use parking_lot::Mutex;
@@ -53,7 +55,7 @@ pub(crate) struct BackedObject {
     is_provisional: AtomicBool,
     /// Of the highest generation so far. The source shares them.
     routes: SharedRoutes,
-    /// A chunk is a contiguous part of the stripe between two multiples of this.
+    /// See [`list_chunks`].
     chunk_bytes: u64,
     source: Mutex<(BackingSource, Arc<dyn Source>)>,
     chunks: Mutex<chunks::ChunkTable>,
@@ -96,7 +98,7 @@ impl Driver {
                 }
             }
             None => {
-                let codeword_bytes = routes.get_codeword_bytes();
+                let codeword_bytes = compute_codeword_bytes(&routes.groups);
                 let routes = Arc::new(Mutex::new(routes));
                 let opened = open_source(target, &source, &routes);
                 self.backing = Some(Arc::new(BackedObject {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stripefs_layout::BootTime;
 use stripefs_protocol::coding::Content;
-use stripefs_protocol::history::{Data, Mutation};
+use stripefs_protocol::history::Data;
 
 use stripefs_protocol::storage::{LoadCounters, MeasureLoad, StorageError};
 use stripefs_replication::Record;
@@ -29,7 +29,7 @@ impl RecordLoad {
         match record {
             Record::Append(entry) => {
                 let size = entry.mutation.get_data().map(Content::get_encoded_size);
-                let is_write = size.is_some() && !matches!(entry.mutation, Mutation::Fill { .. });
+                let is_write = size.is_some() && entry.write_id.is_some();
                 let coded_size = match entry.mutation.get_data() {
                     Some(Content::Reference(slice)) if is_write => slice.get_length(),
                     _ => 0,

@@ -3,13 +3,14 @@
 //! Any step may fail or be lost, since a sweep deletes what remains.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use stripefs_engine::{OverwrittenCodeword, Store, StoreError};
 use stripefs_layout::{ObjectId, ReplicaId};
-use stripefs_protocol::coding::{CodewordId, CodingGroup, DeadPart, FreeFragments, SHARED_OWNER};
+use stripefs_protocol::coding::{CodewordId, CodingGroup, DeadPart, FreeFragments, Reference, SHARED_OWNER};
 use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
@@ -64,7 +65,8 @@ pub(crate) async fn run_frees(target: Arc<Target>) {
                 && let Ok(dead) =
                     target.read_store(move |store| select_dead_codewords(store, replica, codewords)).await
             {
-                add_fragments(&mut keys, object, &groups, &dead);
+                let parts = dead.iter().map(|codeword| (&*codeword.reference, codeword.part.clone()));
+                add_fragments(&mut keys, object, &groups, parts);
             }
         }
         send_frees(&target.node, keys).await;
@@ -112,15 +114,27 @@ fn select_dead_codewords(
     Ok(dead)
 }
 
-fn add_fragments(
+/// Frees a codeword that no mutation has referred to, and none will.
+pub(crate) async fn free_codeword(
+    node: &Node,
+    object: ObjectId,
+    groups: &[CodingGroup],
+    reference: &Reference,
+) {
+    let mut keys = KeysByLocation::new();
+    add_fragments(&mut keys, object, groups, [(reference, 0..reference.length)]);
+    send_frees(node, keys).await;
+}
+
+fn add_fragments<'a>(
     keys: &mut KeysByLocation,
     object: ObjectId,
     groups: &[CodingGroup],
-    dead: &[OverwrittenCodeword],
+    dead_parts: impl IntoIterator<Item = (&'a Reference, Range<u32>)>,
 ) {
     let routes: BTreeMap<_, _> =
         groups.iter().flat_map(|group| &group.shards).map(|route| (route.shard, route)).collect();
-    for OverwrittenCodeword { reference, part, .. } in dead {
+    for (reference, part) in dead_parts {
         for (key, placement) in reference.list_fragments(object) {
             let Some(route) = routes.get(&placement.shard) else { continue };
             for &location in route.sources.iter().chain([&route.location]) {
@@ -149,12 +163,10 @@ async fn send_frees(node: &Node, keys: KeysByLocation) {
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
-
     use stripefs_engine::{Change, MemoryStore};
     use stripefs_layout::Sequence;
     use stripefs_protocol::VersionSet;
-    use stripefs_protocol::coding::{Content, Reference, ReferenceSlice};
+    use stripefs_protocol::coding::{Content, ReferenceSlice};
     use stripefs_protocol::history::Extent;
     use stripefs_replication::Record;
 

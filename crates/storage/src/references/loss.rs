@@ -10,7 +10,7 @@ use stripefs_rpc::{CallError, Lane};
 
 use crate::node::Node;
 
-/// Converts the failure to read the file bytes `range` from `reference`, which no mutation can have freed.
+/// Converts the failure to read the file bytes `range` from `reference`. The caller rules out that a mutation has freed it.
 ///
 /// A server holds no layout lock, so the locations in `access` may have been deleted after a move. The codeword is lost
 /// only if each of them still has its shard.

@@ -78,15 +78,22 @@ pub(crate) fn put_fragment(target: &Arc<Target>, peer: &Peer, call: PutFragment,
     });
 }
 
-/// Returns the space that applications' fragments leave free. A fragment can go to another shard, but a reference
-/// needs its object's targets.
-fn get_reference_margin(target: &Target) -> u64 {
-    (target.store.get_usage().capacity_bytes / 32).min(GIB)
+impl Target {
+    /// Returns the space that applications' fragments leave free. A fragment can go to another shard, but a reference
+    /// needs its object's targets.
+    pub(crate) fn get_reference_margin(&self) -> u64 {
+        (self.store.get_usage().capacity_bytes / 32).min(GIB)
+    }
 }
 
 fn store_fragment(target: &Arc<Target>, call: PutFragment, credit: Credit, responder: Responder) {
     let PutFragment { location, capability, priority, is_overwrite, spans_pools, key, data } = call;
-    let margin_bytes = if priority.is_none() { get_reference_margin(target) } else { 0 };
+    let margin_bytes = match priority {
+        None => target.get_reference_margin(),
+        // A recode frees space, so it continues where applications are refused.
+        Some(_) if is_overwrite => target.get_reference_margin() / 2,
+        Some(_) => 0,
+    };
     // A fill has reserved its space.
     let needs_budget = spans_pools && priority.is_none();
     if target.get_unreserved_bytes() <= margin_bytes
