@@ -70,7 +70,7 @@ pub use file_system::FileSystem;
 pub use job::find_slurm_job;
 pub use open_file::LockRequest;
 #[doc(hidden)]
-pub use open_file::PageOrigin;
+pub use open_file::{PageAge, PageOrigin};
 pub use options::{ClientOptions, OpenOptions, SessionOptions, WaitPolicy, get_current_user};
 #[doc(hidden)]
 pub use page_lease::PageLease;

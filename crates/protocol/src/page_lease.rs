@@ -188,6 +188,24 @@ pub struct Subscribe {
     pub cursor: Option<ChangeCursor>,
 }
 
+/// Returns the writes and punches of other clients than `client` that overlap `range`, as far as the primary remembers
+/// them. It is confirmed by the write set like a read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListOverwrites {
+    pub access: ObjectAccess,
+    pub client: ClientId,
+    pub range: Range<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overwrite {
+    pub range: Range<u64>,
+    /// The time since the primary's reply to it.
+    pub age: Duration,
+    /// See [`PageOrdering::has_unacknowledged_recall`].
+    pub has_unacknowledged_recall: bool,
+}
+
 /// Tells the file's oldest object that a holder has left `coordinator`. Writers that cannot reach the coordinator learn
 /// there when all have. It is confirmed by the write set like a read.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ use crate::history::{CommittedPrefix, Data, Extent, ObjectAttributes, WriteId, W
 use crate::inventory::FileLabel;
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
 use crate::page_lease::{
-    CoordinatorId, HolderDigest, PageOrdering, PollRecalls, PublishChange, Recalls, ReleasePageLease,
+    CoordinatorId, HolderDigest, ListOverwrites, Overwrite, PageOrdering, PollRecalls, PublishChange, Recalls, ReleasePageLease,
     SizeBound, Subscribe, Subscribed, Subscription, Unsubscribe,
 };
 use crate::recode::{RecodeObject, RecodeStatus};
@@ -84,6 +84,8 @@ define_requests! {
         ListReplicaSlices => SharedSlicePage,
         MapBacking => Option<u64>,
         RecodeObject => RecodeStatus,
+        // From clients.
+        ListOverwrites => Vec<Overwrite>,
     }
 }
 

@@ -8,7 +8,7 @@ use stripefs_layout::{ClientId, Epoch, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZ
 use stripefs_protocol::Frame;
 use stripefs_protocol::coding::ListReferences;
 use stripefs_protocol::history::Data;
-use stripefs_protocol::page_lease::{Footprint, Subscribe, Subscribed, Unsubscribe};
+use stripefs_protocol::page_lease::{Footprint, ListOverwrites, Subscribe, Subscribed, Unsubscribe};
 use stripefs_protocol::storage::{
     Configure, ExtendDeadline, MapObject, MapResponse, Mutate, MutateResponse, ObjectAccess, ObjectStatus,
     Operation, StatObject, StatResponse, StorageError,
@@ -34,6 +34,7 @@ pub(crate) enum Continuation {
     Mutate(Option<ClientChange>),
     Subscribe(Box<Subscribe>),
     Unsubscribe(Box<Unsubscribe>),
+    ListOverwrites(Box<ListOverwrites>),
     Read(Arc<ClientRead>),
     Map(Box<MapObject>),
     /// From this offset, with a fragment on this shard.
@@ -47,6 +48,8 @@ pub(crate) enum Continuation {
 pub(crate) struct ClientChange {
     pub client: ClientId,
     pub footprint: Footprint,
+    /// It is a write or a punch.
+    pub is_overwrite: bool,
     /// It overwrites data, and its client has not recalled other clients' dirty pages.
     pub needs_write_back: bool,
     /// It overwrites data, although a holder of dirty pages has not acknowledged their recall.
@@ -240,8 +243,12 @@ impl Token {
         let subscriptions = driver.subscriptions.list_unexpired(now);
         let (continuation, mut reply) = match (continuation, result) {
             (Continuation::Mutate(change), Ok(Reply::Mutated { offset })) => {
-                if let Some(ClientChange { client, footprint, .. }) = change {
-                    driver.subscriptions.record_change(client, footprint.get_effect(offset).0, now);
+                if let Some(ClientChange { client, footprint, is_overwrite, fences_write_backs, .. }) = change {
+                    let (range, _) = footprint.get_effect(offset);
+                    driver.subscriptions.record_change(client, range.clone(), now);
+                    if is_overwrite {
+                        driver.subscriptions.overwrites.record_overwrite(client, range, fences_write_backs, now);
+                    }
                 }
                 let clock = target.node.get_clock();
                 let has_shared_overwrites = now < driver.overwrite_report_end;
@@ -260,6 +267,10 @@ impl Token {
                 return responder.respond::<Subscribe>(Ok(Subscribed { attributes, cursor, changed_ranges }));
             }
             (Continuation::Unsubscribe(_), Ok(_)) => return responder.respond::<Unsubscribe>(Ok(())),
+            (Continuation::ListOverwrites(call), Ok(_)) => {
+                let overwrites = driver.subscriptions.overwrites.list_overwrites(&call, now);
+                return responder.respond::<ListOverwrites>(Ok(overwrites));
+            }
             (continuation, Ok(reply)) => (continuation, reply),
             (_, Err(error)) => return respond_with_error(responder, error),
         };

@@ -119,6 +119,7 @@ impl Driver {
     pub fn can_unload(&self, now: BootTime, idle_timeout: Duration) -> bool {
         now - self.last_use >= idle_timeout
             && self.replica.can_unload()
+            && self.subscriptions.overwrites.can_unload(now)
             && self.subscriptions.list_unexpired(now).is_empty()
             && !self.needs_backing()
             && self.catch_up.as_ref().is_none_or(|progress| progress.can_discard(now))

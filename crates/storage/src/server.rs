@@ -308,6 +308,7 @@ impl Service for StorageServer {
                 let continuation = Continuation::Mutate(Some(ClientChange {
                     client: id.client,
                     footprint: Footprint::new(&operation),
+                    is_overwrite: operation.get_overwritten_range().is_some(),
                     needs_write_back: !page_ordering.has_recalled_pages
                         && operation.get_overwritten_range().is_some(),
                     fences_write_backs: page_ordering.has_unacknowledged_recall,
@@ -349,6 +350,11 @@ impl Service for StorageServer {
             StorageRequest::Unsubscribe(call) => {
                 let (access, continuation) = (call.access, Continuation::Unsubscribe(Box::new(call)));
                 self.submit_client_request(access, Ok(RequestKind::ReadAttributes), continuation, responder);
+            }
+            StorageRequest::ListOverwrites(call) => {
+                let kind = check_range(&call.range, MAX_FILE_SIZE).map(|()| RequestKind::ReadAttributes);
+                let (access, continuation) = (call.access, Continuation::ListOverwrites(Box::new(call)));
+                self.submit_client_request(access, kind, continuation, responder);
             }
             StorageRequest::ExtendDeadline(call)
                 if is_signed(&call.access.capability)

@@ -60,7 +60,7 @@ use stripefs_protocol::timing::{NO_SPACE_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_protocol::{AccessMode, OpenPermit};
 use tokio::sync::Notify;
 use view::LayoutView;
-pub use write_back::PageOrigin;
+pub use write_back::{PageAge, PageOrigin};
 
 use crate::context::Context;
 use crate::numbers::InFlightNumbers;

@@ -7,10 +7,13 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
-use stripefs_layout::{ObjectId, Version, intersect_ranges, merge_ranges, subtract_ranges};
+use parking_lot::Mutex;
+use stripefs_layout::{BootTime, ObjectId, Version, intersect_ranges, merge_ranges, subtract_ranges};
 use stripefs_protocol::Payload;
 use stripefs_protocol::metadata::FileError;
+use stripefs_protocol::page_lease::{ListOverwrites, Overwrite};
 use stripefs_protocol::storage::{Operation, StorageError};
+use stripefs_rpc::Lane;
 
 use super::mutate::{Mutation, Outcome};
 use super::view::LayoutView;
@@ -40,6 +43,18 @@ pub struct PageOrigin {
     /// [`crate::File::get_page_loss_count`] before the pages were read, or `None` if a predecessor has read them.
     /// Other clients wait for the write-back only while that count stays the same.
     pub loss_count: Option<u64>,
+    /// Pages without an entry are only compared with `data`.
+    pub ages: Vec<PageAge>,
+}
+
+/// Tells which of other clients' overwrites may be newer than the stores to a page.
+pub struct PageAge {
+    /// File offsets.
+    pub range: Range<u64>,
+    /// The time since the page was last known to be current.
+    pub content_age: Duration,
+    /// The time since its lease was last known to be valid. Until then each writer has recalled it.
+    pub lease_age: Duration,
 }
 
 /// The state of one call.
@@ -47,6 +62,8 @@ struct DirtyPages {
     offset: u64,
     data: Bytes,
     origin: Option<PageOrigin>,
+    /// The ages of `origin` refer to it.
+    start_time: BootTime,
     lock_epoch: LockEpoch,
     elapsed_quota_wait: Duration,
     /// Another client may have overwritten the stores, so each write is preceded by a comparison.
@@ -129,6 +146,39 @@ impl WriteBack<'_> {
         Ok(false)
     }
 
+    /// Returns the parts of `span` that other clients have overwritten since the pages were read, as far as the primary
+    /// remembers, or `None` if the view is outdated.
+    async fn list_overwritten_ranges(&self, object: ObjectId, span: &Range<u64>, ages: &[PageAge]) -> Result<Option<Runs>> {
+        let context = &self.file.context;
+        if ages.is_empty() || !context.get_cluster_version().is_current() {
+            return Ok(Some(Runs::new()));
+        }
+        let get_elapsed_time = || context.runtime.get_boot_time() - self.pages.start_time;
+        let send_time = Mutex::new(Duration::ZERO);
+        let build_call = |access| {
+            *send_time.lock() = get_elapsed_time();
+            ListOverwrites { access, client: context.id, range: span.clone() }
+        };
+        let Some(overwrites) = self.file.query_object(self.view, object, Lane::Control, build_call, |_| true).await? else {
+            return Ok(None);
+        };
+        let (send_time, reply_time) = (*send_time.lock(), get_elapsed_time());
+        // The primary has measured the ages between those times. A writer that has not given up on a recall either
+        // precedes the page, possibly by very little, or follows the end of its lease by `PAGE_LEASE_MARGIN`.
+        let is_newer = |overwrite: &Overwrite, page: &PageAge| {
+            if overwrite.has_unacknowledged_recall {
+                overwrite.age < page.content_age + reply_time
+            } else {
+                overwrite.age < page.lease_age + send_time
+            }
+        };
+        let ranges = overwrites.iter().flat_map(|overwrite| {
+            let pages = ages.iter().filter(|page| is_newer(overwrite, page));
+            pages.map(|page| intersect_ranges(&page.range, &overwrite.range)).filter(|range| !range.is_empty())
+        });
+        Ok(Some(merge_ranges(ranges.collect())))
+    }
+
     async fn store_merged(&self, object: ObjectId, runs: &[Range<u64>], version: Version) -> Result<Outcome> {
         let (pages, span) = (self.pages, get_span(runs));
         let Some(stored) = self.file.read_object(self.view, object, span.clone()).await? else {
@@ -138,10 +188,16 @@ impl WriteBack<'_> {
         merged.resize((span.end - span.start) as usize, 0);
         let is_compared = pages.is_late(self.file);
         let origin = pages.origin.as_ref().filter(|_| is_compared);
+        let ages = origin.map_or(&[][..], |origin| &origin.ages);
+        let Some(overwritten_ranges) = self.list_overwritten_ranges(object, &span, ages).await? else {
+            return Ok(Outcome::Refused);
+        };
         for run in runs {
+            let index = overwritten_ranges.partition_point(|range| range.end <= run.start);
+            let has_overwrite = overwritten_ranges.get(index).is_some_and(|range| range.start < run.end);
             let indices = to_indices(run, pages.offset);
             let (current, new) = (&mut merged[to_indices(run, span.start)], &pages.data[indices.clone()]);
-            if origin.is_some_and(|origin| is_overwritten(current, &origin.data[indices], new)) {
+            if has_overwrite && current != new || origin.is_some_and(|origin| is_overwritten(current, &origin.data[indices], new)) {
                 pages.has_discarded_stores.store(true, Relaxed);
             } else {
                 current.copy_from_slice(new);
@@ -228,6 +284,7 @@ impl OpenFile {
             offset,
             data,
             origin,
+            start_time: self.context.runtime.get_boot_time(),
             lock_epoch,
             elapsed_quota_wait,
             is_late,

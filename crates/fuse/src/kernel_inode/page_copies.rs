@@ -5,10 +5,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use stripefs_client::{Bytes, FileId, PageOrigin};
+use stripefs_client::{Bytes, FileId, PageAge, PageOrigin};
 use stripefs_handover::{Persistent, Record, RecordKind, Store};
+use stripefs_protocol::timing::PAGE_LEASE_DURATION;
 
 /// The number of copies in this process.
 static COPY_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -40,6 +43,8 @@ struct Entry {
     serial_number: u64,
     /// See [`PageOrigin::loss_count`].
     loss_count: Option<u64>,
+    /// The result of [`get_boot_time`] at the fill, or `None` if a predecessor has filled the page.
+    fill_time: Option<Duration>,
 }
 
 impl Drop for Entry {
@@ -65,6 +70,10 @@ pub(super) struct Eviction {
 
 pub(super) fn get_last_serial_number() -> u64 {
     LAST_SERIAL_NUMBER.load(Ordering::Relaxed)
+}
+
+pub(super) fn get_boot_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or(Duration::MAX)
 }
 
 pub(super) fn get_copy_count() -> usize {
@@ -102,7 +111,7 @@ impl PageCopies {
     ) {
         LAST_SERIAL_NUMBER.fetch_max(serial_number, Ordering::Relaxed);
         if self.entries.get(&offset).is_none_or(|entry| entry.serial_number < serial_number) {
-            self.insert_entry(offset, Entry { record, serial_number, loss_count: None });
+            self.insert_entry(offset, Entry { record, serial_number, loss_count: None, fill_time: None });
         }
     }
 
@@ -120,7 +129,10 @@ impl PageCopies {
         loss_count: Option<u64>,
     ) {
         self.record_write_back(store, range.clone(), data);
-        self.entries.range_mut(range).for_each(|(_, entry)| entry.loss_count = loss_count);
+        let fill_time = Some(get_boot_time());
+        for (_, entry) in self.entries.range_mut(range) {
+            (entry.loss_count, entry.fill_time) = (loss_count, fill_time);
+        }
     }
 
     /// Records that the pages of `range` hold `data`, followed by zeros.
@@ -139,26 +151,35 @@ impl PageCopies {
                 }
                 None => self.insert_entry(
                     offset,
-                    Entry { record: store.insert(&copy), serial_number, loss_count: None },
+                    Entry { record: store.insert(&copy), serial_number, loss_count: None, fill_time: None },
                 ),
             }
         }
     }
 
     /// Returns the copies of the dirty pages `data`. A page without a copy differs entirely.
-    pub(super) fn read_origin(&self, offset: u64, data: &[u8]) -> PageOrigin {
-        let (mut original, mut loss_counts) = (Vec::with_capacity(data.len()), Vec::new());
+    pub(super) fn read_origin(&self, store: &Store, offset: u64, data: &[u8]) -> PageOrigin {
+        let (mut original, mut loss_counts, mut ages) = (Vec::with_capacity(data.len()), Vec::new(), Vec::new());
+        let (now, deadline) = (get_boot_time(), Duration::from_nanos(store.get_inherited_lease_deadline()));
+        // An unfinished recall keeps the deadline, so the predecessor's pages were current at its last renewal.
+        let inherited_times = deadline.checked_sub(PAGE_LEASE_DURATION).filter(|time| *time <= now).map(|time| (time, deadline));
         for (start, page) in (0..).step_by(self.page_size).zip(data.chunks(self.page_size)) {
             match self.entries.get(&(offset + start as u64)) {
                 Some(entry) => {
                     original.extend_from_slice(&entry.record.read().data);
                     original.resize(start + page.len(), 0);
                     loss_counts.push(entry.loss_count);
+                    let times = entry.fill_time.map(|time| (time, time)).or(inherited_times);
+                    ages.extend(times.map(|(content_time, lease_time)| PageAge {
+                        range: offset + start as u64..offset + (start + page.len()) as u64,
+                        content_age: now.saturating_sub(content_time),
+                        lease_age: now.saturating_sub(lease_time),
+                    }));
                 }
                 None => original.extend(page.iter().map(|byte| !byte)),
             }
         }
-        PageOrigin { data: original.into(), loss_count: loss_counts.into_iter().min().flatten() }
+        PageOrigin { data: original.into(), loss_count: loss_counts.into_iter().min().flatten(), ages }
     }
 
     /// Returns the copy of one page from `offset` on, without its trailing zeros.
@@ -215,8 +236,8 @@ mod tests {
 
     #[test]
     fn only_changed_bytes_and_unknown_pages_are_listed() {
-        let (_, copies) = create_copies();
-        let compare_pages = |offset, data: &[u8]| list_changes(&copies.read_origin(offset, data).data, data);
+        let (store, copies) = create_copies();
+        let compare_pages = |offset, data: &[u8]| list_changes(&copies.read_origin(&store, offset, data).data, data);
         assert_eq!(compare_pages(4, b"abcdef\0\0\0\0"), []);
         assert_eq!(compare_pages(4, b"AbcDEf\0!\0"), [0..1, 3..5, 7..8]);
         assert_eq!(compare_pages(0, b"\0\0\0\0abc\0"), [0..4, 7..8]);

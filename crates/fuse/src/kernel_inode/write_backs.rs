@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
-use rustix::time::{ClockId, clock_gettime};
 use stripefs_client::{Attributes, Bytes, Error, File, FileError};
 use stripefs_protocol::page_lease::WHOLE_FILE;
 use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
@@ -20,7 +19,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use super::deferred_pages::{DeferredPage, DeferredPages};
 use super::invalidation::LOCKED_PAGE_TIMEOUT;
-use super::page_copies::list_changes;
+use super::page_copies::{get_boot_time, list_changes};
 use super::{KernelInode, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
@@ -151,8 +150,7 @@ impl KernelInode {
     }
 
     fn get_inherited_lease_timeout(&self) -> Duration {
-        let now = Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or(Duration::MAX);
-        Duration::from_nanos(self.context.store.get_inherited_lease_deadline()).saturating_sub(now)
+        Duration::from_nanos(self.context.store.get_inherited_lease_deadline()).saturating_sub(get_boot_time())
     }
 
     async fn wait_for_blocked_sweep(&self, range: &Range<u64>) {
@@ -279,7 +277,7 @@ impl KernelInode {
         loop {
             let (handles, origin) = {
                 let pages = self.pages.lock();
-                (pages.list_mappable_handles(), pages.copies.read_origin(offset, data))
+                (pages.list_mappable_handles(), pages.copies.read_origin(&self.context.store, offset, data))
             };
             let handle = choose_handle(&handles).ok_or(Error::Closed)?;
             if closed_handle.is_some_and(|closed| Arc::ptr_eq(&closed, handle)) {

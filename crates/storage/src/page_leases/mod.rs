@@ -1,6 +1,7 @@
 //! The two roles of a storage server in page leases: coordinator, and keeper of an object's subscriptions.
 
 mod coordinator;
+mod overwrite_log;
 mod subscriptions;
 
 use std::collections::BTreeMap;
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coordinator::{Coordinator, Output};
+use overwrite_log::OverwriteLog;
 use parking_lot::Mutex;
 use stripefs_layout::{BootTime, FileId, MAX_FILE_SIZE};
 use stripefs_protocol::page_lease::*;

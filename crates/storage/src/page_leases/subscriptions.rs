@@ -13,6 +13,7 @@ use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessa
 use stripefs_protocol::storage::StorageError;
 use stripefs_protocol::timing::{PAGE_LEASE_DURATION, WRITE_ATTEMPT_LIFETIME};
 
+use super::OverwriteLog;
 use crate::client_requests::ClientChange;
 use crate::{PageLeaseDefect, StorageOptions};
 
@@ -66,6 +67,7 @@ pub(crate) struct Subscriptions {
     log: Option<ChangeLog>,
     /// Until then, a write-back can have stores that are older than a committed overwrite.
     write_back_fence_end: BootTime,
+    pub overwrites: OverwriteLog,
 }
 
 impl Subscriptions {
@@ -82,6 +84,7 @@ impl Subscriptions {
             prior_write_sets,
             log,
             write_back_fence_end: BootTime::default(),
+            overwrites: OverwriteLog::default(),
         }
     }
 

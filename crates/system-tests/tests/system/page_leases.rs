@@ -682,7 +682,7 @@ async fn a_late_write_back_keeps_a_later_write_and_reports_the_discarded_store()
             writer.write_at(0, create_data(1, 8)).await.unwrap();
         }
         mount.read_page(PageLeaseLevel::WritablePages).await;
-        let origin = PageOrigin { data: create_data(1, 8), loss_count: mount.file.get_page_loss_count() };
+        let origin = PageOrigin { data: create_data(1, 8), loss_count: mount.file.get_page_loss_count(), ages: Vec::new() };
         mount.link.set_interceptor(|_| Fault::Refuse);
         let write_back = async {
             sleep(SILENCE_TIMEOUT + PROMPT_REPLY_TIME + Duration::from_secs(delay)).await;
@@ -693,6 +693,42 @@ async fn a_late_write_back_keeps_a_later_write_and_reports_the_discarded_store()
         let results = tokio::join!(writer.write_at(0, Bytes::from_static(&[1, 3])), write_back);
         assert_eq!(writer.read_at(0, 8).await.unwrap(), [1, 3, 1, 1, 2, 2, 1, 1][..]);
         assert_eq!(results, (Ok(()), Err(Error::StoresOverwritten(writer.get_id()))));
+    }
+}
+
+/// The write starts before or after the end of the lease, and the holder returns before or after the primary's fence.
+#[tokio::test(start_paused = true)]
+async fn a_late_write_back_keeps_a_later_write_of_the_original_bytes() {
+    for (is_at_coordinator, punches) in [(false, false), (true, false), (true, true)] {
+        for (write_delay, silence_duration) in [(0, 2), (0, 20), (6, 8)] {
+            let cluster = Cluster::start().await;
+            let mount = Mount::start(&cluster).await;
+            let original = create_data(0, 8);
+            mount.file.write_at(0, original.clone()).await.unwrap();
+            let (writer, _) = cluster.open_file().await;
+            if is_at_coordinator {
+                writer.write_at(0, original.clone()).await.unwrap();
+            }
+            mount.read_page(PageLeaseLevel::WritablePages).await;
+            let (fill_time, loss_count) = (Instant::now(), mount.file.get_page_loss_count());
+            mount.link.set_interceptor(|_| Fault::Refuse);
+            let overwrite = async {
+                sleep_seconds(write_delay).await;
+                if punches { writer.punch_hole(0..2).await } else { writer.write_at(0, original.slice(..2)).await }
+            };
+            let write_back = async {
+                sleep_seconds(silence_duration).await;
+                mount.link.clear_interceptor();
+                let age = fill_time.elapsed();
+                let ages = vec![PageAge { range: 0..8, content_age: age, lease_age: age }];
+                let origin = PageOrigin { data: original.clone(), loss_count, ages };
+                mount.file.write_back(0, create_data(2, 8), vec![0..2, 4..6], Some(origin), Duration::ZERO).await
+            };
+            let results = tokio::join!(overwrite, write_back);
+            let case = (is_at_coordinator, punches, write_delay, silence_duration);
+            assert_eq!(writer.read_at(0, 8).await.unwrap(), [0, 0, 0, 0, 2, 2, 0, 0][..], "{case:?}");
+            assert_eq!(results, (Ok(()), Err(Error::StoresOverwritten(writer.get_id()))), "{case:?}");
+        }
     }
 }
 
@@ -766,7 +802,7 @@ async fn concurrent_late_write_backs_do_not_evict_each_others_watches() {
         )
     });
     let write_back = |offset| {
-        let origin = PageOrigin { data: create_data(1, 1), loss_count: None };
+        let origin = PageOrigin { data: create_data(1, 1), loss_count: None, ages: Vec::new() };
         mount.file.write_back(
             offset,
             create_data(2, 1),
