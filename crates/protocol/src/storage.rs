@@ -24,8 +24,8 @@ use crate::history::{CommittedPrefix, Data, Extent, ObjectAttributes, WriteId, W
 use crate::inventory::FileLabel;
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
 use crate::page_lease::{
-    CoordinatorId, HolderDigest, ListOverwrites, Overwrite, PageOrdering, PollRecalls, PublishChange, Recalls, ReleasePageLease,
-    SizeBound, Subscribe, Subscribed, Subscription, Unsubscribe,
+    CoordinatorId, HolderDigest, ListOverwrites, Overwrite, PageOrdering, PollRecalls, PublishChange,
+    Recalls, ReleasePageLease, SizeBound, Subscribe, Subscribed, Subscription, Unsubscribe,
 };
 use crate::recode::{RecodeObject, RecodeStatus};
 use crate::verification::{

@@ -243,11 +243,17 @@ impl Token {
         let subscriptions = driver.subscriptions.list_unexpired(now);
         let (continuation, mut reply) = match (continuation, result) {
             (Continuation::Mutate(change), Ok(Reply::Mutated { offset })) => {
-                if let Some(ClientChange { client, footprint, is_overwrite, fences_write_backs, .. }) = change {
+                if let Some(ClientChange { client, footprint, is_overwrite, fences_write_backs, .. }) = change
+                {
                     let (range, _) = footprint.get_effect(offset);
                     driver.subscriptions.record_change(client, range.clone(), now);
                     if is_overwrite {
-                        driver.subscriptions.overwrites.record_overwrite(client, range, fences_write_backs, now);
+                        driver.subscriptions.overwrites.record_overwrite(
+                            client,
+                            range,
+                            fences_write_backs,
+                            now,
+                        );
                     }
                 }
                 let clock = target.node.get_clock();

@@ -148,7 +148,12 @@ impl WriteBack<'_> {
 
     /// Returns the parts of `span` that other clients have overwritten since the pages were read, as far as the primary
     /// remembers, or `None` if the view is outdated.
-    async fn list_overwritten_ranges(&self, object: ObjectId, span: &Range<u64>, ages: &[PageAge]) -> Result<Option<Runs>> {
+    async fn list_overwritten_ranges(
+        &self,
+        object: ObjectId,
+        span: &Range<u64>,
+        ages: &[PageAge],
+    ) -> Result<Option<Runs>> {
         let context = &self.file.context;
         if ages.is_empty() || !context.get_cluster_version().is_current() {
             return Ok(Some(Runs::new()));
@@ -159,7 +164,9 @@ impl WriteBack<'_> {
             *send_time.lock() = get_elapsed_time();
             ListOverwrites { access, client: context.id, range: span.clone() }
         };
-        let Some(overwrites) = self.file.query_object(self.view, object, Lane::Control, build_call, |_| true).await? else {
+        let Some(overwrites) =
+            self.file.query_object(self.view, object, Lane::Control, build_call, |_| true).await?
+        else {
             return Ok(None);
         };
         let (send_time, reply_time) = (*send_time.lock(), get_elapsed_time());
@@ -174,7 +181,9 @@ impl WriteBack<'_> {
         };
         let ranges = overwrites.iter().flat_map(|overwrite| {
             let pages = ages.iter().filter(|page| is_newer(overwrite, page));
-            pages.map(|page| intersect_ranges(&page.range, &overwrite.range)).filter(|range| !range.is_empty())
+            pages
+                .map(|page| intersect_ranges(&page.range, &overwrite.range))
+                .filter(|range| !range.is_empty())
         });
         Ok(Some(merge_ranges(ranges.collect())))
     }
@@ -197,7 +206,9 @@ impl WriteBack<'_> {
             let has_overwrite = overwritten_ranges.get(index).is_some_and(|range| range.start < run.end);
             let indices = to_indices(run, pages.offset);
             let (current, new) = (&mut merged[to_indices(run, span.start)], &pages.data[indices.clone()]);
-            if has_overwrite && current != new || origin.is_some_and(|origin| is_overwritten(current, &origin.data[indices], new)) {
+            if has_overwrite && current != new
+                || origin.is_some_and(|origin| is_overwritten(current, &origin.data[indices], new))
+            {
                 pages.has_discarded_stores.store(true, Relaxed);
             } else {
                 current.copy_from_slice(new);

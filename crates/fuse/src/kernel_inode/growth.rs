@@ -4,8 +4,8 @@
 //! kernel's size (`iomap_writeback_handle_eof`), and sends those zeros if the size has risen meanwhile. So the page is
 //! dropped before the size rises, and where a program can store to it, no read fills it again in between.
 //!
-//! During a truncate no dirty page can be dropped. The kernel drops it after the reply, before that call returns, and the
-//! mount removes the zeros from that write-back.
+//! During a truncate no dirty page can be dropped; see `truncate_growth`. If a forced reply raises the size nevertheless,
+//! the kernel drops that page before the call returns, and the mount removes the zeros from that write-back.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use stripefs_client::Bytes;
 use super::KernelInode;
 use super::state::{CacheState, LOCK_TIMEOUT};
 
-const SIZE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+pub(super) const SIZE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Parks the reads of pages after the kernel's size until it is dropped.
 pub(super) struct Growth<'a>(&'a Arc<KernelInode>);
@@ -130,6 +130,7 @@ impl KernelInode {
 
     /// Returns the `data` of a write-back with the original bytes in place of the kernel's zeros.
     pub(super) fn restore_zeroed_bytes(&self, offset: u64, data: Bytes) -> Bytes {
+        let data = self.pages.lock().truncate_growth.restore_exposed_bytes(offset, data);
         let Some(indices) = self.find_zeroed_indices(offset, &data) else { return data };
         let mut pages = self.pages.lock();
         if pages.has_stores_after_growth {

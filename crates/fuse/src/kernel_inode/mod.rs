@@ -24,6 +24,7 @@ mod parking;
 mod secret_directory;
 mod state;
 mod table;
+mod truncate_growth;
 mod truncation;
 mod update_queue;
 mod updates;
@@ -392,13 +393,22 @@ impl LockedRequest {
         });
         let (reply, caller) =
             ((attributes.size, (&attributes).into()), (thread_id != 0).then_some(thread_id));
-        let may_zero_dirty_page =
-            self.holder == LockHolder::Truncate && inode.pages.lock().may_have_dirty_pages();
-        let cached_size = if may_zero_dirty_page { Box::pin(inode.query_cached_size()).await } else { None };
+        let is_unaligned = |size: u64| !size.is_multiple_of(rustix::param::page_size() as u64);
+        let may_extend_page = |state: &CacheState| {
+            state
+                .get_min_size()
+                .is_none_or(|size| size < attributes.size && (is_unaligned(size) || !state.has_size(size)))
+        };
+        let may_zero_page = self.holder == LockHolder::Truncate && may_extend_page(&inode.state.lock());
+        let cached_size = if may_zero_page { Box::pin(inode.query_cached_size()).await } else { None };
         inode.change_state(|state| {
             state.record_size_before_forced_reply(cached_size);
             state.record_forced_reply(reply, version, caller.map(Writer::Thread), Instant::now())
         });
+        if let Some(old_size) = cached_size.filter(|size| *size < attributes.size && is_unaligned(*size)) {
+            // The task ends the raise even if this request is interrupted.
+            _ = tokio::spawn(inode.clone().raise_for_truncate(old_size, attributes.size)).await;
+        }
         Ok(attributes)
     }
 

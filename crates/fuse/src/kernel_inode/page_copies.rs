@@ -159,10 +159,14 @@ impl PageCopies {
 
     /// Returns the copies of the dirty pages `data`. A page without a copy differs entirely.
     pub(super) fn read_origin(&self, store: &Store, offset: u64, data: &[u8]) -> PageOrigin {
-        let (mut original, mut loss_counts, mut ages) = (Vec::with_capacity(data.len()), Vec::new(), Vec::new());
+        let (mut original, mut loss_counts, mut ages) =
+            (Vec::with_capacity(data.len()), Vec::new(), Vec::new());
         let (now, deadline) = (get_boot_time(), Duration::from_nanos(store.get_inherited_lease_deadline()));
         // An unfinished recall keeps the deadline, so the predecessor's pages were current at its last renewal.
-        let inherited_times = deadline.checked_sub(PAGE_LEASE_DURATION).filter(|time| *time <= now).map(|time| (time, deadline));
+        let inherited_times = deadline
+            .checked_sub(PAGE_LEASE_DURATION)
+            .filter(|time| *time <= now)
+            .map(|time| (time, deadline));
         for (start, page) in (0..).step_by(self.page_size).zip(data.chunks(self.page_size)) {
             match self.entries.get(&(offset + start as u64)) {
                 Some(entry) => {
@@ -237,7 +241,8 @@ mod tests {
     #[test]
     fn only_changed_bytes_and_unknown_pages_are_listed() {
         let (store, copies) = create_copies();
-        let compare_pages = |offset, data: &[u8]| list_changes(&copies.read_origin(&store, offset, data).data, data);
+        let compare_pages =
+            |offset, data: &[u8]| list_changes(&copies.read_origin(&store, offset, data).data, data);
         assert_eq!(compare_pages(4, b"abcdef\0\0\0\0"), []);
         assert_eq!(compare_pages(4, b"AbcDEf\0!\0"), [0..1, 3..5, 7..8]);
         assert_eq!(compare_pages(0, b"\0\0\0\0abc\0"), [0..4, 7..8]);

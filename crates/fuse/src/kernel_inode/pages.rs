@@ -11,6 +11,7 @@ use super::last_page::LastPage;
 use super::page_copies::PageCopies;
 use super::page_recovery::PersistentPageState;
 use super::parking::check_short_read;
+use super::truncate_growth::TruncateGrowth;
 use super::write_backs::WriteBacks;
 use super::{KernelInode, Result};
 use crate::convert::to_errno;
@@ -36,6 +37,7 @@ pub(super) struct Pages {
     pub(super) growth_offset: Option<u64>,
     /// Since the last change began, a write-back has had stores after the old size of a forced growth. Later zeros there are stores.
     pub(super) has_stores_after_growth: bool,
+    pub(super) truncate_growth: TruncateGrowth,
     pub(super) last_page: Weak<LastPage>,
     /// The handle of the latest page read.
     pub(super) last_reader: Weak<OpenFile>,
@@ -57,6 +59,7 @@ impl Pages {
             swept_ranges: Vec::new(),
             growth_offset: None,
             has_stores_after_growth: false,
+            truncate_growth: TruncateGrowth::default(),
             last_page: Weak::new(),
             last_reader: Weak::new(),
             refresh_call_count: 0,
@@ -188,6 +191,7 @@ impl KernelInode {
             result = self.read_last_page(&range) => result?,
         };
         let mut pages = self.pages.lock();
+        pages.truncate_growth.record_fill(&range);
         // Only `read_last_page` overtakes a deferred write-back, which needs the old copy and then records the same data.
         if pages.has_writable_mapping() && !pages.write_backs.deferred_pages.has_page(&range, u64::MAX) {
             pages.copies.record_fill(&self.context.store, range, &data, loss_count);
@@ -217,7 +221,10 @@ impl KernelInode {
                 (state.get_max_size(), state.get_overtaken_extension_end())
             };
             let data = lease.read_pages(file, level, offset, length).await.map_err(to_errno)?;
-            // The lease can end during that wait, so the data is fetched again.
+            // The lease can end during these waits, so the data is fetched again.
+            if self.wait_for_truncate_raise().await {
+                continue;
+            }
             if level == PageLeaseLevel::WritablePages && !has_waited {
                 has_waited = self.wait_for_forced_growth(offset, &data).await;
                 if has_waited {

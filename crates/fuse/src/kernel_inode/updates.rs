@@ -360,6 +360,7 @@ impl KernelInode {
             let version = self.change_state(|state| state.record_recall(recall.is_lost));
             if !recall.is_lost {
                 self.wait_for_acknowledgement(version).await;
+                self.wait_for_truncate_invalidations().await;
                 // A read since the first invalidation may have filled pages past the end. Later ones wait.
                 if self.state.lock().has_deferred_size() {
                     self.invalidate_pages(recall.truncate_offset.unwrap_or(0)..u64::MAX).await;

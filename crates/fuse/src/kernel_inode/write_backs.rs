@@ -150,7 +150,8 @@ impl KernelInode {
     }
 
     fn get_inherited_lease_timeout(&self) -> Duration {
-        Duration::from_nanos(self.context.store.get_inherited_lease_deadline()).saturating_sub(get_boot_time())
+        Duration::from_nanos(self.context.store.get_inherited_lease_deadline())
+            .saturating_sub(get_boot_time())
     }
 
     async fn wait_for_blocked_sweep(&self, range: &Range<u64>) {

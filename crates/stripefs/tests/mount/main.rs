@@ -18,6 +18,7 @@ mod coherence;
 mod extension;
 mod find;
 mod followers;
+mod held_truncates;
 mod helpers;
 mod inherited_files;
 mod locks;

@@ -682,7 +682,11 @@ async fn a_late_write_back_keeps_a_later_write_and_reports_the_discarded_store()
             writer.write_at(0, create_data(1, 8)).await.unwrap();
         }
         mount.read_page(PageLeaseLevel::WritablePages).await;
-        let origin = PageOrigin { data: create_data(1, 8), loss_count: mount.file.get_page_loss_count(), ages: Vec::new() };
+        let origin = PageOrigin {
+            data: create_data(1, 8),
+            loss_count: mount.file.get_page_loss_count(),
+            ages: Vec::new(),
+        };
         mount.link.set_interceptor(|_| Fault::Refuse);
         let write_back = async {
             sleep(SILENCE_TIMEOUT + PROMPT_REPLY_TIME + Duration::from_secs(delay)).await;
@@ -714,7 +718,11 @@ async fn a_late_write_back_keeps_a_later_write_of_the_original_bytes() {
             mount.link.set_interceptor(|_| Fault::Refuse);
             let overwrite = async {
                 sleep_seconds(write_delay).await;
-                if punches { writer.punch_hole(0..2).await } else { writer.write_at(0, original.slice(..2)).await }
+                if punches {
+                    writer.punch_hole(0..2).await
+                } else {
+                    writer.write_at(0, original.slice(..2)).await
+                }
             };
             let write_back = async {
                 sleep_seconds(silence_duration).await;
@@ -722,7 +730,10 @@ async fn a_late_write_back_keeps_a_later_write_of_the_original_bytes() {
                 let age = fill_time.elapsed();
                 let ages = vec![PageAge { range: 0..8, content_age: age, lease_age: age }];
                 let origin = PageOrigin { data: original.clone(), loss_count, ages };
-                mount.file.write_back(0, create_data(2, 8), vec![0..2, 4..6], Some(origin), Duration::ZERO).await
+                mount
+                    .file
+                    .write_back(0, create_data(2, 8), vec![0..2, 4..6], Some(origin), Duration::ZERO)
+                    .await
             };
             let results = tokio::join!(overwrite, write_back);
             let case = (is_at_coordinator, punches, write_delay, silence_duration);
