@@ -20,12 +20,26 @@ has its lease, and attempts that are already on their way.
 | Discard single bytes instead of runs | A later write that leaves some bytes equal would be mixed with the store. |
 | Discard without an error | On a stopped mount a store can follow the other write, and looks the same. |
 
-**What remains.** A later write that leaves a whole run exactly as it was before the store is not detected (`late_store_replaces_equal_write`). A comparison of
-the extents' sequences was examined and not built. An extent does not name its writer, and a merged write-back renews the bytes between its runs, so correct stores would be discarded.
+**Second fix.** The comparison misses a write that leaves a whole run as it was before the store. So the primary keeps its last 1,024 writes and punches
+in memory, each with its client and time, and a late write-back asks for those in its range (`ListOverwrites`, after the finalization). It discards the runs that
+another client has overwritten since their page was filled. For a predecessor's pages it uses that worker's lease deadline. Write-backs are not logged, since a merged one
+renews the bytes between its runs. A write with an unacknowledged recall keeps its replica in memory for an hour.
 
-**Test.** `page_leases::a_late_write_back_keeps_a_later_write_and_reports_the_discarded_store`.
+| Option | Why not |
+|---|---|
+| Compare the extents' sequences with the fill's (not built) | Each fill needs another request. An extent does not name its writer, and a merged write-back renews the bytes between its runs, so correct stores would be discarded. |
+| Log only the writes with an unacknowledged recall (not built) | A write after the end of the lease recalls nothing. |
 
-**Cost.** A late write-back takes three round trips and is stored as whole copies. The wire format has changed.
+**What remains.** The log loses a write after 1,024 later ones, when the primary changes or restarts, and in a restripe. It loses a write after the lease's end when
+the idle replica is unloaded, after 10 s. Then only the bytes are compared (`late_store_replaces_equal_write`).
+
+**Failed attempt.** The primary reported the whole range as overwritten at the time from which its log is complete. That case then passed. But a stopped mount
+lost its store, with `EIO`, in 3 of 3 runs in which the other mount wrote 1,100 times to another page; without the change in 0 of 3. Each pause of a mount beside a busy writer would
+thus lose stores that nobody has overwritten, to protect the rare write of the very same bytes.
+
+**Tests.** `page_leases::a_late_write_back_keeps_a_later_write_and_reports_the_discarded_store`, `page_leases::a_late_write_back_keeps_a_later_write_of_the_original_bytes`.
+
+**Cost.** A late write-back takes four round trips and is stored as whole copies. The log takes up to 56 KiB for each loaded replica.
 
 **Evidence from the source of Linux 7.3-rc7.** A store to a writable page enters no kernel code, and a write-back carries whole pages. So the mount cannot know whether the store came before or after the other mount's write.
 If that write leaves the old bytes, "the write, then the store" explains the result, unless the two programs have synchronized without `msync`. NFS does less: `nfs_vm_page_mkwrite` (`fs/nfs/file.c`)

@@ -23,15 +23,19 @@ page after it has set the size, which was not checked against the source of Linu
 **Second fix.** The mount queries the kernel's size before the reply, and keeps it until the truncate has returned (`extending_truncate_keeps_its_old_size_until_it_has_returned`).
 The reviewer's script lost 12 of 370 records before and 0 of 345 after; under `SCHED_IDLE`, 8 of 138 and 0 of 136.
 
-**What remains.** By the source, if a program stores zeros over another mount's write in that part of the page before the truncate has returned, that store is ignored.
-Its write-back is the same as one with the kernel's zeros.
+**Ignored stores of zeros.** If a program stored zeros over another mount's write in that part of the page before the truncate had returned, its write-back was the same
+as one with the kernel's zeros. A stress run of 1,511 rounds did not show it. A real-time thread that occupies the truncate's CPU from before the reply did: 4 of 6 stores were lost.
+With the file open on both mounts from the start it was only 4 of 35, presumably because a recall then raises the kernel's size before the reply.
 
-A stress run did not reproduce it: in 1,511 rounds beside extending truncates, half of them under `SCHED_IDLE`, a zero was stored just after the remote write, and none was lost.
-[A backing inode](../backing-inode.md) removes the cause, but was not kept. Raising the size before the reply was worked out and not built: the kernel then no longer waits
-for a write-back that it has already zeroed, which could erase the remote write.
+**Third fix.** The mount raises the kernel's size before the reply, so the truncate zeroes nothing, and later zeros are stores: 0 of 6 were lost. The kernel then drops no page either.
+So the mount drops the old last page itself, and acknowledges no new size until then. No read fills a page during the raise.
 
+A write-back that began before the raise is already zeroed after the old size. If the page's copy has bytes there, they replace zeros until the page is filled again.
+They belong to a write that still waits for the page's invalidation, so a store of zeros there is concurrent with it.
+
+The first fix stays for the other replies that force a size, and for a mount that cannot query the kernel's size. [A backing inode](../backing-inode.md) removes the cause, but was not kept.
 By the source, a worker that replaces another during such a truncate does not know the old size. That was not reproduced.
 
-**Test.** `write_backs::extending_truncates_keep_remote_writes_to_a_dirty_last_page`, `write_backs::store_of_zero_after_an_extending_truncate_replaces_a_remote_write`.
+**Test.** `held_truncates::store_of_zero_during_an_extending_truncate_replaces_a_remote_write`, `write_backs::extending_truncates_keep_remote_writes_to_a_dirty_last_page`, `write_backs::store_of_zero_after_an_extending_truncate_replaces_a_remote_write`.
 
-**Cost.** That wait, a second fetch of the page, and one call of the mount on itself for each truncate of a mapped file.
+**Cost.** A truncate that extends a partial page takes two calls of the mount on itself, a notification and an invalidation.

@@ -1,4 +1,4 @@
-# A writer gives up on a holder that is writing back (open)
+# A writer gives up on a holder that is writing back
 
 **Found by** an independent tester (a model).
 
@@ -8,3 +8,5 @@
 
 **Attempts.** With bulk write-backs that reach distant pages, 1,168 still did. The writer could wait for as long as the holder polls its coordinator. But if that holder's write-backs
 are stuck, the waits before and after the commit would add up to 7 s, above the limit of 5 s. That change was not run.
+
+**Fix.** A late write-back now asks the primary for the writes and punches since its pages were filled; that note has the limits. The run with 12,000 stores was not repeated.
