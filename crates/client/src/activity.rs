@@ -10,7 +10,9 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_layout::FileId;
-use stripefs_protocol::metadata::{Activity, ActivitySource, REPORT_INTERVAL, ReportActivity};
+use stripefs_protocol::metadata::{
+    Activity, ActivitySource, REPORT_INTERVAL, ReportActivity, ReportSlowCalls,
+};
 
 use crate::context::Context;
 use crate::session::Session;
@@ -175,11 +177,23 @@ impl Meter {
 }
 
 impl Context {
+    async fn report_slow_calls(&self, session: &Session) {
+        let calls = self.tracer.take_slowest_calls();
+        if calls.is_empty() || !self.get_cluster_version().is_current() {
+            return;
+        }
+        let report = ReportSlowCalls { session: session.id, calls };
+        if let Err(error) = self.metadata.call(report, Some(REPORT_INTERVAL / 2)).await {
+            tracing::debug!(%error, "cannot report the slow calls");
+        }
+    }
+
     /// Runs until it is dropped. An idle client sends nothing.
     pub(crate) async fn report_activity(&self, session: &Session) {
         let (mut start_time, mut was_idle) = (self.runtime.get_boot_time(), true);
         loop {
             self.runtime.sleep(REPORT_INTERVAL).await;
+            self.report_slow_calls(session).await;
             let (rows, now) = (self.meter.take_report_rows(), self.runtime.get_boot_time());
             let duration = now - std::mem::replace(&mut start_time, now);
             if std::mem::replace(&mut was_idle, rows.is_empty()) && rows.is_empty() {

@@ -112,16 +112,19 @@ impl Client {
 
     /// Opens a regular file. `mask` has the bits of `access(2)`: 4 read, 2 write, 1 execute.
     pub async fn open_file(&self, user: &User, file: FileId, mask: u8) -> Result<File> {
-        let mode = if mask & WRITE_MASK == 0 { AccessMode::Read } else { AccessMode::ReadWrite };
-        let layout_lock = LayoutLockReference::new(&self.context, file, mode);
-        let open_file = if mode == AccessMode::Read {
-            OpenFile::open_for_reading(&self.context, user, file, mask).await?
-        } else {
-            let build_call = |session| Open { user: user.clone(), session, file, mask, holder: None };
-            let ticket = self.context.create_grant_ticket();
-            OpenFile::attach(&self.context, self.context.call_in_session(build_call).await?.grant, ticket)
-        };
-        Ok(File::new(open_file, layout_lock, user.clone()))
+        self.trace_file_call("open_file", file, async {
+            let mode = if mask & WRITE_MASK == 0 { AccessMode::Read } else { AccessMode::ReadWrite };
+            let layout_lock = LayoutLockReference::new(&self.context, file, mode);
+            let open_file = if mode == AccessMode::Read {
+                OpenFile::open_for_reading(&self.context, user, file, mask).await?
+            } else {
+                let build_call = |session| Open { user: user.clone(), session, file, mask, holder: None };
+                let ticket = self.context.create_grant_ticket();
+                OpenFile::attach(&self.context, self.context.call_in_session(build_call).await?.grant, ticket)
+            };
+            Ok(File::new(open_file, layout_lock, user.clone()))
+        })
+        .await
     }
 
     /// Creates and opens a regular file, whatever `mode` permits. Fails if `name` exists.
@@ -134,36 +137,39 @@ impl Client {
         striping: Option<Striping>,
         access: AccessMode,
     ) -> Result<(File, Attributes)> {
-        let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Create, parent);
-        let call = Create {
-            id,
-            user: user.clone(),
-            parent,
-            name: name.into(),
-            mode: mode.into(),
-            new_file: NewFile::Regular { striping },
-            open: None,
-        };
-        let ticket = self.context.create_grant_ticket();
-        let mut unanswered = UnansweredCreate(Some(&self.context));
-        let result = self
-            .context
-            .run_in_session(|session| {
-                self.context.create_entry(Create { open: Some((session, access)), ..call.clone() })
-            })
-            .await;
-        unanswered.0.take_if(|_| !result.as_ref().is_err_and(Error::is_retryable));
-        let created = result?;
-        let file = created.attributes.file;
-        let layout_lock = LayoutLockReference::new(&self.context, file, access);
-        let grant = created.grant.ok_or(FileError::StaleHandle)?;
-        let open_file = OpenFile::attach(&self.context, grant, ticket);
-        if let Some(session) = self.context.sessions.get_current() {
-            self.context.retain_new_file(open_file.clone(), session.id);
-        }
-        let file = File::new(open_file, layout_lock, user.clone());
-        // A new file is empty, so its attributes are exact.
-        Ok((file, Attributes { is_exact: true, ..created.attributes }))
+        self.trace_file_call("create_file", parent, async {
+            let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Create, parent);
+            let call = Create {
+                id,
+                user: user.clone(),
+                parent,
+                name: name.into(),
+                mode: mode.into(),
+                new_file: NewFile::Regular { striping },
+                open: None,
+            };
+            let ticket = self.context.create_grant_ticket();
+            let mut unanswered = UnansweredCreate(Some(&self.context));
+            let result = self
+                .context
+                .run_in_session(|session| {
+                    self.context.create_entry(Create { open: Some((session, access)), ..call.clone() })
+                })
+                .await;
+            unanswered.0.take_if(|_| !result.as_ref().is_err_and(Error::is_retryable));
+            let created = result?;
+            let file = created.attributes.file;
+            let layout_lock = LayoutLockReference::new(&self.context, file, access);
+            let grant = created.grant.ok_or(FileError::StaleHandle)?;
+            let open_file = OpenFile::attach(&self.context, grant, ticket);
+            if let Some(session) = self.context.sessions.get_current() {
+                self.context.retain_new_file(open_file.clone(), session.id);
+            }
+            let file = File::new(open_file, layout_lock, user.clone());
+            // A new file is empty, so its attributes are exact.
+            Ok((file, Attributes { is_exact: true, ..created.attributes }))
+        })
+        .await
     }
 
     /// Ends the session, which releases its locks, once no write of this client can take effect any more. Calls

@@ -12,7 +12,7 @@ use stripefs_coding::ShardClient;
 use stripefs_layout::{BootTime, ClientId, FileId};
 use stripefs_page_lease::LeaseHolders;
 use stripefs_protocol::metadata::{
-    Attempt, ExtendAttempt, GetAttributes, MetadataError, RequestId, TypedAttempt,
+    Attempt, DelayCause, ExtendAttempt, GetAttributes, MetadataError, RequestId, TypedAttempt,
 };
 use stripefs_protocol::timing::{
     DEADLINE_EXTENSION_INTERVAL, SESSION_POLL_INTERVAL, SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT,
@@ -32,6 +32,7 @@ use crate::pending_changes::{Attempts, ChangeScope, PendingChanges};
 use crate::retry::Retry;
 use crate::server::ServerView;
 use crate::session::Sessions;
+use crate::slow_calls::{CallTracer, TracedTransport, Wait};
 use crate::write_clock::WriteClock;
 use crate::{Error, Result, SessionOptions, WaitPolicy};
 
@@ -62,6 +63,7 @@ pub(crate) struct Context {
     pub(crate) cache: Cache,
     pub(crate) lease_holders: LeaseHolders,
     pub(crate) meter: Arc<Meter>,
+    pub(crate) tracer: Arc<CallTracer>,
     /// Counts the requests to the metadata service.
     account: Option<Account>,
     pub(crate) write_counter: AtomicU64,
@@ -86,7 +88,10 @@ impl Context {
         options: SessionOptions,
     ) -> Self {
         let (id, meter) = (ClientId(runtime.get_random()), Arc::default());
+        let tracer = Arc::new(CallTracer::new(runtime.clone(), transport.clone()));
+        let transport: Arc<dyn Transport> = Arc::new(TracedTransport(transport));
         Self {
+            tracer,
             account: options.uid.map(|uid| Account::new(&meter, uid, options.job, None)),
             meter,
             metadata,
@@ -145,6 +150,7 @@ impl Context {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
+        let _wait = Wait::begin(DelayCause::Metadata);
         let start_time = self.runtime.get_boot_time();
         match Box::pin(join()).await {
             Err(error) => self.retry_until_timeout(start_time, error, join).await,
@@ -341,6 +347,7 @@ impl Context {
         mut call: C,
         mut change: Option<(RequestId, Option<OpenPermit>, &mut Attempts<'_>)>,
     ) -> Result<C::Response> {
+        let _wait = Wait::begin(DelayCause::Metadata);
         self.check_open()?;
         self.account.iter().for_each(Account::record_metadata_call);
         let mut retry = self.start_retry();
@@ -379,6 +386,7 @@ impl Context {
         call: C,
         timeout: Option<Duration>,
     ) -> Result<C::Response> {
+        let _wait = Wait::begin(DelayCause::Metadata);
         tracing::trace!(call = std::any::type_name::<C>());
         let response = self.metadata.call_on_lane(lane, call, timeout).await?;
         self.last_reply_time.store(self.runtime.get_boot_time().0, Ordering::Relaxed);

@@ -20,6 +20,7 @@ use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 use crate::context::Context;
 use crate::open_file::{LockEpoch, LockRequest, OpenFile, OwnBlocks, ReadPattern, SeekTarget};
 use crate::session::LayoutLockReference;
+use crate::slow_calls::{CallTracer, TracedCall};
 use crate::{
     Account, Client, Error, LeaseListener, MAX_APPEND_SIZE, PageCache, PageLease, PageOrigin, Result,
 };
@@ -103,6 +104,7 @@ pub struct File {
     state: RwLock<State>,
     write_error: OnceLock<Error>,
     account: Account,
+    tracer: Arc<CallTracer>,
 }
 
 fn check_range(offset: u64, length: u64) -> Result<()> {
@@ -149,6 +151,7 @@ impl File {
     ) -> Self {
         file.locking_handles.lock().extend(has_exclusive_lock.then_some((number, (user.uid, lock_epoch))));
         let account = Account::new(&file.context.meter, user.uid, file.context.options.job, Some(id));
+        let tracer = file.context.tracer.clone();
         let ((read_pattern, own_blocks), record) = (Default::default(), Mutex::new(record));
         let handle = Arc::new(Handle {
             uid: user.uid,
@@ -162,7 +165,7 @@ impl File {
         });
         let write_error = write_error.map(|(errno, message)| Error::Recovered { errno, message });
         let write_error = write_error.map_or_else(OnceLock::new, OnceLock::from);
-        Self { id, user, state: RwLock::new(State::Open(handle)), write_error, account }
+        Self { id, user, state: RwLock::new(State::Open(handle)), write_error, account, tracer }
     }
 
     /// Returns the number by which a successor finds this handle; see [`Client::recover_state`].
@@ -176,6 +179,10 @@ impl File {
             State::Open(handle) => handle.file.context.check_open().map(|()| handle.clone()),
             State::Closed(_) => Err(Error::Closed),
         }
+    }
+
+    fn trace_call<F: Future>(&self, name: &'static str, call: F) -> TracedCall<'_, F> {
+        self.tracer.trace_call(name, Some(self.id), call)
     }
 
     fn get_writable_handle(&self) -> Result<Arc<Handle>> {
@@ -261,26 +268,33 @@ impl File {
 
     /// Like [`Self::read_at`], without copying the fragments and stripe units into one buffer.
     pub async fn read_vectored_at(&self, offset: u64, length: usize) -> Result<ByteChain> {
-        let handle = self.get_handle()?;
-        let range = offset..offset.saturating_add(length as u64).min(MAX_FILE_SIZE);
-        let data = match handle.file.read_through_cache(range.clone(), &handle.read_pattern).await? {
-            Some(data) => data,
-            None => handle.file.read_through_blocks(range, &handle.own_blocks).await?,
-        };
-        self.account.record_read(data.len());
-        Ok(data)
+        self.trace_call("read_at", async {
+            let handle = self.get_handle()?;
+            let range = offset..offset.saturating_add(length as u64).min(MAX_FILE_SIZE);
+            let data = match handle.file.read_through_cache(range.clone(), &handle.read_pattern).await? {
+                Some(data) => data,
+                None => handle.file.read_through_blocks(range, &handle.own_blocks).await?,
+            };
+            self.account.record_read(data.len());
+            Ok(data)
+        })
+        .await
     }
 
     /// Returns once all of `data` is durable.
     pub async fn write_at(&self, offset: u64, data: Bytes) -> Result<()> {
-        let handle = self.get_writable_handle()?;
-        if data.is_empty() {
-            return Ok(());
-        }
-        let length = data.len();
-        check_range(offset, length as u64)?;
-        let write = handle.file.write_through_blocks((offset, data), handle.lock_epoch, &handle.own_blocks);
-        self.record_write(handle.run_change(write).await).inspect(|()| self.account.record_write(length))
+        self.trace_call("write_at", async {
+            let handle = self.get_writable_handle()?;
+            if data.is_empty() {
+                return Ok(());
+            }
+            let length = data.len();
+            check_range(offset, length as u64)?;
+            let write =
+                handle.file.write_through_blocks((offset, data), handle.lock_epoch, &handle.own_blocks);
+            self.record_write(handle.run_change(write).await).inspect(|()| self.account.record_write(length))
+        })
+        .await
     }
 
     /// Stores the `changed` parts of `data`, which are dirty pages at `offset`, as far as the file reaches.
@@ -296,18 +310,22 @@ impl File {
         origin: Option<PageOrigin>,
         elapsed_quota_wait: Duration,
     ) -> Result<()> {
-        let handle = self.get_writable_handle()?;
-        check_range(offset, data.len() as u64)?;
-        if changed.iter().any(|run| run.end > data.len())
-            || origin.as_ref().is_some_and(|origin| origin.data.len() != data.len())
-        {
-            return Err(FileError::InvalidArgument.into());
-        }
-        let length = changed.iter().map(ExactSizeIterator::len).sum();
-        let runs =
-            changed.into_iter().map(|run| offset + run.start as u64..offset + run.end as u64).collect();
-        let write = handle.file.write_back(offset, data, runs, origin, handle.lock_epoch, elapsed_quota_wait);
-        self.record_write(write.await).inspect(|()| self.account.record_write(length))
+        self.trace_call("write_back", async {
+            let handle = self.get_writable_handle()?;
+            check_range(offset, data.len() as u64)?;
+            if changed.iter().any(|run| run.end > data.len())
+                || origin.as_ref().is_some_and(|origin| origin.data.len() != data.len())
+            {
+                return Err(FileError::InvalidArgument.into());
+            }
+            let length = changed.iter().map(ExactSizeIterator::len).sum();
+            let runs =
+                changed.into_iter().map(|run| offset + run.start as u64..offset + run.end as u64).collect();
+            let write =
+                handle.file.write_back(offset, data, runs, origin, handle.lock_epoch, elapsed_quota_wait);
+            self.record_write(write.await).inspect(|()| self.account.record_write(length))
+        })
+        .await
     }
 
     /// Makes the sync and the close of this handle report `error`, with which a write-back through any handle failed.
@@ -364,13 +382,17 @@ impl File {
     }
 
     async fn append_record(&self, data: Bytes, expected_offset: Option<u64>) -> Result<Option<u64>> {
-        let (handle, length) = (self.get_writable_handle()?, data.len());
-        if length as u64 > MAX_APPEND_SIZE {
-            return Err(Error::AppendTooLarge(length as u64));
-        }
-        let result =
-            handle.run_change(Box::pin(handle.file.append(data, expected_offset, handle.lock_epoch))).await;
-        Ok(self.record_write(result)?.inspect(|_| self.account.record_write(length)))
+        self.trace_call("append_data", async {
+            let (handle, length) = (self.get_writable_handle()?, data.len());
+            if length as u64 > MAX_APPEND_SIZE {
+                return Err(Error::AppendTooLarge(length as u64));
+            }
+            let result = handle
+                .run_change(Box::pin(handle.file.append(data, expected_offset, handle.lock_epoch)))
+                .await;
+            Ok(self.record_write(result)?.inspect(|_| self.account.record_write(length)))
+        })
+        .await
     }
 
     /// Returns exact attributes, like `fstat(2)`.
@@ -381,7 +403,7 @@ impl File {
 
     /// Returns the exact size. It asks at most the storage servers, unless the file has no objects.
     pub async fn get_size(&self) -> Result<u64> {
-        self.get_handle()?.file.query_size().await
+        self.trace_call("get_size", async { self.get_handle()?.file.query_size().await }).await
     }
 
     /// Returns the size and the modification time, cheaply enough to be polled. While the file has no writers
@@ -420,46 +442,60 @@ impl File {
     }
 
     async fn change_attributes(&self, user: &User, changes: AttributeChanges) -> Result<Attributes> {
-        let handle = self.get_handle()?;
-        // In this order, a session that ends in between fails the check.
-        let lock_session = handle.file.get_lock_session();
-        if changes.size.is_some() {
-            self.check_locks()?;
-        }
-        let is_writable = handle.layout_lock.mode == AccessMode::ReadWrite;
-        handle.file.context.change_attributes(user, self.id, changes, is_writable, lock_session).await
+        self.trace_call("set_attributes", async {
+            let handle = self.get_handle()?;
+            // In this order, a session that ends in between fails the check.
+            let lock_session = handle.file.get_lock_session();
+            if changes.size.is_some() {
+                self.check_locks()?;
+            }
+            let is_writable = handle.layout_lock.mode == AccessMode::ReadWrite;
+            handle.file.context.change_attributes(user, self.id, changes, is_writable, lock_session).await
+        })
+        .await
     }
 
     /// Replaces `range` with a hole, and keeps the size.
     pub async fn punch_hole(&self, range: Range<u64>) -> Result<()> {
-        let handle = self.get_writable_handle()?;
-        self.record_write(handle.run_change(handle.file.punch_hole(range, handle.lock_epoch)).await)
+        self.trace_call("punch_hole", async {
+            let handle = self.get_writable_handle()?;
+            self.record_write(handle.run_change(handle.file.punch_hole(range, handle.lock_epoch)).await)
+        })
+        .await
     }
 
     /// Allocates the objects of `range`, and with `extends` raises the size to its end. It reserves no space.
     pub async fn allocate_range(&self, range: Range<u64>, extends: bool) -> Result<()> {
-        let handle = self.get_writable_handle()?;
-        if range.is_empty() {
-            return Err(FileError::InvalidArgument.into());
-        }
-        check_range(range.end, 0)?;
-        handle.run_change(handle.file.allocate(range, extends, handle.lock_epoch)).await
+        self.trace_call("allocate_range", async {
+            let handle = self.get_writable_handle()?;
+            if range.is_empty() {
+                return Err(FileError::InvalidArgument.into());
+            }
+            check_range(range.end, 0)?;
+            handle.run_change(handle.file.allocate(range, extends, handle.lock_epoch)).await
+        })
+        .await
     }
 
     /// Returns the first data offset at or after `offset`, or `None` (`ENXIO`).
     pub async fn seek_data(&self, offset: u64) -> Result<Option<u64>> {
-        self.get_handle()?.file.seek(offset, SeekTarget::Data).await
+        self.trace_call("seek_data", async { self.get_handle()?.file.seek(offset, SeekTarget::Data).await })
+            .await
     }
 
     /// Returns the first hole offset at or after `offset`, or `None` (`ENXIO`) at or past the end of the file.
     pub async fn seek_hole(&self, offset: u64) -> Result<Option<u64>> {
-        self.get_handle()?.file.seek(offset, SeekTarget::Hole).await
+        self.trace_call("seek_hole", async { self.get_handle()?.file.seek(offset, SeekTarget::Hole).await })
+            .await
     }
 
     /// Fails if a write on this handle has failed. Every other write that has returned is durable.
     pub async fn sync_data(&self) -> Result<()> {
-        self.wait_for_recalls().await?;
-        self.check_writes()
+        self.trace_call("sync_data", async {
+            self.wait_for_recalls().await?;
+            self.check_writes()
+        })
+        .await
     }
 
     /// Takes, converts or releases a lock. A conflict gives [`FileError::WouldBlock`].
@@ -467,7 +503,7 @@ impl File {
     /// If the session expires while the client holds a lock on a file, every handle that it has open on
     /// that file refuses writes with [`Error::LockLost`].
     pub async fn set_lock(&self, request: LockRequest) -> Result<()> {
-        self.get_handle()?.set_lock(&request, false).await
+        self.trace_call("set_lock", self.get_handle()?.set_lock(&request, false)).await
     }
 
     /// Like [`Self::set_lock`], but waits for conflicting locks.
@@ -501,24 +537,32 @@ impl File {
 
     /// Returns a lock that conflicts with `request`.
     pub async fn test_lock(&self, request: LockRequest) -> Result<Option<FileLock>> {
-        self.get_handle()?.file.test_lock(&request).await
+        self.trace_call("test_lock", async { self.get_handle()?.file.test_lock(&request).await }).await
     }
 
     /// Releases the locks of `owner` on this file. It sends no request if there are none.
     pub async fn release_locks(&self, owner: u64, family: LockFamily) -> Result<()> {
-        let handle = self.get_handle()?;
-        handle.file.release_locks(handle.number, owner, family).await
+        self.trace_call("release_locks", async {
+            let handle = self.get_handle()?;
+            handle.file.release_locks(handle.number, owner, family).await
+        })
+        .await
     }
 
     /// Releases the locks that were taken through this handle, and fails like [`Self::sync_data`].
     pub async fn close(&self) -> Result<()> {
-        let closed = State::Closed(self.get_generation());
-        let state = std::mem::replace(&mut *self.state.write(), closed);
-        let result = match state {
-            State::Open(handle) => handle.run_change(handle.file.release_handle_locks(handle.number)).await,
-            State::Closed(_) => Ok(()),
-        };
-        self.check_writes().and(result)
+        self.trace_call("close", async {
+            let closed = State::Closed(self.get_generation());
+            let state = std::mem::replace(&mut *self.state.write(), closed);
+            let result = match state {
+                State::Open(handle) => {
+                    handle.run_change(handle.file.release_handle_locks(handle.number)).await
+                }
+                State::Closed(_) => Ok(()),
+            };
+            self.check_writes().and(result)
+        })
+        .await
     }
 }
 

@@ -57,6 +57,7 @@ mod retry;
 mod server;
 mod session;
 mod set_attributes;
+mod slow_calls;
 mod write_clock;
 
 pub use activity::Account;

@@ -17,15 +17,18 @@ impl Client {
     /// Returns the attributes of the entry `name`, which may be `.` or `..`. They are exact, unless the file
     /// has lost an object: its name must still resolve, so that it can be deleted.
     pub async fn look_up_name(&self, user: &User, parent: FileId, name: &[u8]) -> Result<Attributes> {
-        loop {
-            let stored = self.look_up_inexact(user, parent, name).await?;
-            match self.complete_attributes(stored.clone()).await {
-                Err(Error::Metadata(MetadataError::ObjectLost { .. })) => return Ok(stored),
-                // The entry was removed or replaced between the two steps.
-                Err(Error::File(FileError::StaleHandle)) => {}
-                result => return result,
+        self.trace_file_call("look_up_name", parent, async {
+            loop {
+                let stored = self.look_up_inexact(user, parent, name).await?;
+                match self.complete_attributes(stored.clone()).await {
+                    Err(Error::Metadata(MetadataError::ObjectLost { .. })) => return Ok(stored),
+                    // The entry was removed or replaced between the two steps.
+                    Err(Error::File(FileError::StaleHandle)) => {}
+                    result => return result,
+                }
             }
-        }
+        })
+        .await
     }
 
     /// Returns the result of [`Self::look_up_name`] if it is cached, for a caller that has itself checked the search
@@ -68,7 +71,10 @@ impl Client {
 
     /// Returns exact attributes. It asks the file's objects if it has writers.
     pub async fn get_attributes(&self, file: FileId) -> Result<Attributes> {
-        self.complete_attributes(self.context.get_stored_attributes(file).await?).await
+        self.trace_file_call("get_attributes", file, async {
+            self.complete_attributes(self.context.get_stored_attributes(file).await?).await
+        })
+        .await
     }
 
     /// Returns whether the metadata service does not even answer the session's renewals.
@@ -113,15 +119,18 @@ impl Client {
         changes: AttributeChanges,
         has_write_handle: bool,
     ) -> Result<Attributes> {
-        let open_file = self.context.sessions.layout_locks.lock().get_file(file);
-        // In this order, a session that ends in between fails the check.
-        let lock_session = open_file.and_then(|open_file| open_file.get_lock_session());
-        if changes.size.is_some() {
-            self.check_lost_locks(user, file)?;
-        }
-        self.complete_attributes(
-            self.context.change_attributes(user, file, changes, has_write_handle, lock_session).await?,
-        )
+        self.trace_file_call("set_attributes", file, async {
+            let open_file = self.context.sessions.layout_locks.lock().get_file(file);
+            // In this order, a session that ends in between fails the check.
+            let lock_session = open_file.and_then(|open_file| open_file.get_lock_session());
+            if changes.size.is_some() {
+                self.check_lost_locks(user, file)?;
+            }
+            self.complete_attributes(
+                self.context.change_attributes(user, file, changes, has_write_handle, lock_session).await?,
+            )
+            .await
+        })
         .await
     }
 
@@ -137,7 +146,10 @@ impl Client {
 
     /// `mask` has the bits of `access(2)`: 4 read, 2 write, 1 execute.
     pub async fn check_access(&self, user: &User, file: FileId, mask: u8) -> Result<()> {
-        self.context.call_metadata(CheckAccess { user: user.clone(), file, mask }).await
+        self.trace_file_call("check_access", file, async {
+            self.context.call_metadata(CheckAccess { user: user.clone(), file, mask }).await
+        })
+        .await
     }
 
     /// Creates a file of any kind without opening it. Fails if `name` exists.
@@ -149,18 +161,21 @@ impl Client {
         mode: impl Into<CreationMode>,
         new_file: NewFile,
     ) -> Result<Attributes> {
-        let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Create, parent);
-        let request = Create {
-            id,
-            user: user.clone(),
-            parent,
-            name: name.into(),
-            mode: mode.into(),
-            new_file,
-            open: None,
-        };
-        // A new file is empty, so its attributes are exact.
-        Ok(Attributes { is_exact: true, ..self.context.create_entry(request).await?.attributes })
+        self.trace_file_call("create_entry", parent, async {
+            let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Create, parent);
+            let request = Create {
+                id,
+                user: user.clone(),
+                parent,
+                name: name.into(),
+                mode: mode.into(),
+                new_file,
+                open: None,
+            };
+            // A new file is empty, so its attributes are exact.
+            Ok(Attributes { is_exact: true, ..self.context.create_entry(request).await?.attributes })
+        })
+        .await
     }
 
     /// Adds the hard link `name` to `file`.
@@ -171,8 +186,12 @@ impl Client {
         parent: FileId,
         name: &[u8],
     ) -> Result<Attributes> {
-        let build_call = |id| Link { id, user: user.clone(), file, parent, name: name.into() };
-        self.complete_attributes(self.context.change_file(ChangeKind::Link, file, build_call).await?).await
+        self.trace_file_call("create_link", parent, async {
+            let build_call = |id| Link { id, user: user.clone(), file, parent, name: name.into() };
+            self.complete_attributes(self.context.change_file(ChangeKind::Link, file, build_call).await?)
+                .await
+        })
+        .await
     }
 
     /// Removes an entry that is not a directory. Open handles on any client keep working.
@@ -205,13 +224,16 @@ impl Client {
         is_directory: bool,
         expected_directory: Option<FileId>,
     ) -> Result<()> {
-        let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Unlink, parent);
-        let request = Unlink { id, user: user.clone(), parent, name: name.into(), is_directory };
-        let change = match expected_directory {
-            Some(directory) => NamespaceChange::RemoveDirectory(request, directory),
-            None => NamespaceChange::Unlink(request),
-        };
-        self.context.change_leased_files(change).await.map(drop)
+        self.trace_file_call("remove_entry", parent, async {
+            let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Unlink, parent);
+            let request = Unlink { id, user: user.clone(), parent, name: name.into(), is_directory };
+            let change = match expected_directory {
+                Some(directory) => NamespaceChange::RemoveDirectory(request, directory),
+                None => NamespaceChange::Unlink(request),
+            };
+            self.context.change_leased_files(change).await.map(drop)
+        })
+        .await
     }
 
     /// Renames an entry atomically.
@@ -224,8 +246,17 @@ impl Client {
         new_name: &[u8],
         mode: RenameMode,
     ) -> Result<()> {
-        self.rename_over_expected_directory(user, (old_parent, old_name), (new_parent, new_name), mode, None)
+        self.trace_file_call("rename_entry", old_parent, async {
+            self.rename_over_expected_directory(
+                user,
+                (old_parent, old_name),
+                (new_parent, new_name),
+                mode,
+                None,
+            )
             .await
+        })
+        .await
     }
 
     /// Like [`Self::rename_entry`], but fails with `StaleHandle` if `directory` would still exist afterwards.
@@ -250,7 +281,8 @@ impl Client {
 
     /// Returns the target of a symbolic link.
     pub async fn read_link(&self, file: FileId) -> Result<Bytes> {
-        self.context.call_metadata(ReadLink { file }).await
+        self.trace_file_call("read_link", file, async { self.context.call_metadata(ReadLink { file }).await })
+            .await
     }
 
     /// Returns the entries whose cookie is above `after`, which is 0 for the first page. `.` and `..` are
@@ -263,23 +295,26 @@ impl Client {
         max_entry_count: u32,
         includes_attributes: bool,
     ) -> Result<DirectoryPage> {
-        let call = ReadDirectory {
-            user: user.clone(),
-            directory,
-            after,
-            max_entry_count,
-            includes_attributes,
-            permit: None,
-        };
-        let page = self.context.read_directory_page(call).await?;
-        if !includes_attributes {
-            return Ok(page);
-        }
-        let entries = stream::iter(page.entries).map(|entry| self.complete_entry(entry));
-        Ok(DirectoryPage {
-            entries: entries.buffered(MAX_CONCURRENT_STAT_COUNT).try_collect().await?,
-            ..page
+        self.trace_file_call("read_directory", directory, async {
+            let call = ReadDirectory {
+                user: user.clone(),
+                directory,
+                after,
+                max_entry_count,
+                includes_attributes,
+                permit: None,
+            };
+            let page = self.context.read_directory_page(call).await?;
+            if !includes_attributes {
+                return Ok(page);
+            }
+            let entries = stream::iter(page.entries).map(|entry| self.complete_entry(entry));
+            Ok(DirectoryPage {
+                entries: entries.buffered(MAX_CONCURRENT_STAT_COUNT).try_collect().await?,
+                ..page
+            })
         })
+        .await
     }
 
     /// Checks that the user of `first_page` may read it, and returns the permit for [`Self::read_open_directory`].
@@ -335,27 +370,35 @@ impl Client {
 
     /// Returns the value of an extended attribute.
     pub async fn get_extended_attribute(&self, user: &User, file: FileId, name: &[u8]) -> Result<Bytes> {
-        // The kernel reads this in each permission check.
-        if name == ACCESS_ACL_ATTRIBUTE
-            && let Some(acl) = self.context.get_leased_acl(file).await?
-        {
-            return Ok(acl.ok_or(FileError::NoAttribute)?);
-        }
-        // Anyone may read these. The kernel reads the first before a write.
-        if matches!(name, b"security.capability" | DEFAULT_ACL_ATTRIBUTE)
-            && self.context.has_no_extended_attributes(file)
-        {
-            return Err(FileError::NoAttribute.into());
-        }
-        self.context.call_metadata(GetExtendedAttribute { user: user.clone(), file, name: name.into() }).await
+        self.trace_file_call("get_extended_attribute", file, async {
+            // The kernel reads this in each permission check.
+            if name == ACCESS_ACL_ATTRIBUTE
+                && let Some(acl) = self.context.get_leased_acl(file).await?
+            {
+                return Ok(acl.ok_or(FileError::NoAttribute)?);
+            }
+            // Anyone may read these. The kernel reads the first before a write.
+            if matches!(name, b"security.capability" | DEFAULT_ACL_ATTRIBUTE)
+                && self.context.has_no_extended_attributes(file)
+            {
+                return Err(FileError::NoAttribute.into());
+            }
+            self.context
+                .call_metadata(GetExtendedAttribute { user: user.clone(), file, name: name.into() })
+                .await
+        })
+        .await
     }
 
     /// Returns the names of the extended attributes that `user` may see.
     pub async fn list_extended_attributes(&self, user: &User, file: FileId) -> Result<Vec<Name>> {
-        if self.context.has_no_extended_attributes(file) {
-            return Ok(Vec::new());
-        }
-        self.context.call_metadata(ListExtendedAttributes { user: user.clone(), file }).await
+        self.trace_file_call("list_extended_attributes", file, async {
+            if self.context.has_no_extended_attributes(file) {
+                return Ok(Vec::new());
+            }
+            self.context.call_metadata(ListExtendedAttributes { user: user.clone(), file }).await
+        })
+        .await
     }
 
     /// Sets or removes an extended attribute.
@@ -366,30 +409,45 @@ impl Client {
         name: &[u8],
         change: ExtendedAttributeChange,
     ) -> Result<()> {
-        let build_call =
-            |id| SetExtendedAttribute { id, user: user.clone(), file, name: name.into(), change };
-        self.context.change_file(ChangeKind::SetExtendedAttribute, file, build_call).await
+        self.trace_file_call("set_extended_attribute", file, async {
+            let build_call =
+                |id| SetExtendedAttribute { id, user: user.clone(), file, name: name.into(), change };
+            self.context.change_file(ChangeKind::SetExtendedAttribute, file, build_call).await
+        })
+        .await
     }
 
     /// Returns the figures of `statfs(2)`.
     pub async fn get_capacity(&self) -> Result<Capacity> {
-        self.context.call_metadata(GetCapacity).await
+        self.trace_file_call("get_capacity", FileId::ROOT, async {
+            self.context.call_metadata(GetCapacity).await
+        })
+        .await
     }
 
     /// Returns the quotas of the trees that contain `file` or start there, of `user`, and of that user's groups.
     pub async fn get_quotas(&self, user: &User, file: FileId) -> Result<QuotaReport> {
-        self.context.call_metadata(GetQuotas { user: user.clone(), file }).await
+        self.trace_file_call("get_quotas", file, async {
+            self.context.call_metadata(GetQuotas { user: user.clone(), file }).await
+        })
+        .await
     }
 
     /// Returns a file's layout, or a directory's default for new files.
     pub async fn get_striping(&self, file: FileId) -> Result<StripingReport> {
-        self.context.call_metadata(GetStriping { file }).await
+        self.trace_file_call("get_striping", file, async {
+            self.context.call_metadata(GetStriping { file }).await
+        })
+        .await
     }
 
     /// Sets a directory's default for new files, or the striping of a file that was never written. `None`
     /// restores the cluster's default.
     pub async fn set_striping(&self, user: &User, file: FileId, striping: Option<Striping>) -> Result<()> {
-        let build_call = |id| SetStriping { id, user: user.clone(), file, striping };
-        self.context.change_file(ChangeKind::SetStriping, file, build_call).await
+        self.trace_file_call("set_striping", file, async {
+            let build_call = |id| SetStriping { id, user: user.clone(), file, striping };
+            self.context.change_file(ChangeKind::SetStriping, file, build_call).await
+        })
+        .await
     }
 }

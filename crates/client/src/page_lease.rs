@@ -7,10 +7,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stripefs_layout::FileId;
 use stripefs_page_lease::PageCache;
+use stripefs_protocol::metadata::DelayCause;
 use stripefs_protocol::page_lease::PageLeaseLevel;
 
 use crate::context::Context;
 use crate::open_file::{LeaseHolder, OpenFile};
+use crate::slow_calls::Wait;
 use crate::{Client, Error, File, Result};
 
 /// Makes other clients' changes of one file wait for a [`PageCache`]. Dropping it releases it.
@@ -33,6 +35,7 @@ impl PageLease {
 
     /// Returns the holder's number and its count of losses. The lease is continuous while both stay the same.
     async fn acquire_level(&self, level: PageLeaseLevel) -> Result<(u64, u64)> {
+        let _wait = Wait::begin(DelayCause::Lease);
         loop {
             let (number, holder) = match &mut *self.holder.lock() {
                 Some(holder) => holder.clone(),

@@ -83,19 +83,25 @@ impl Client {
 
     /// Returns the ID of the file at `path`, following symbolic links. It asks no storage server.
     pub async fn resolve_path(&self, user: &User, path: impl AsRef<Path>) -> Result<FileId> {
-        Ok(self.walk_path(user, path.as_ref(), true).await?.get_attributes()?.file)
+        self.trace_call("resolve_path", async {
+            Ok(self.walk_path(user, path.as_ref(), true).await?.get_attributes()?.file)
+        })
+        .await
     }
 
     /// Returns the attributes of the file at `path`, following symbolic links like `stat(2)`.
     pub async fn stat_path(&self, user: &User, path: impl AsRef<Path>) -> Result<Attributes> {
-        loop {
-            let attributes = self.walk_path(user, path.as_ref(), true).await?.get_attributes()?;
-            match self.complete_attributes(attributes).await {
-                // The entry was removed or replaced after the lookup.
-                Err(Error::File(FileError::StaleHandle)) => {}
-                result => return result,
+        self.trace_call("stat_path", async {
+            loop {
+                let attributes = self.walk_path(user, path.as_ref(), true).await?.get_attributes()?;
+                match self.complete_attributes(attributes).await {
+                    // The entry was removed or replaced after the lookup.
+                    Err(Error::File(FileError::StaleHandle)) => {}
+                    result => return result,
+                }
             }
-        }
+        })
+        .await
     }
 
     /// Opens the regular file at `path`, following symbolic links.
@@ -105,34 +111,37 @@ impl Client {
         path: impl AsRef<Path>,
         options: &OpenOptions,
     ) -> Result<File> {
-        let is_exclusive = options.is_exclusive && options.create_mode.is_some();
-        loop {
-            let resolved = self.walk_path(user, path.as_ref(), !is_exclusive).await?;
-            let result = match (resolved.attributes, options.create_mode) {
-                (Some(_), _) if is_exclusive => Err(FileError::AlreadyExists.into()),
-                (Some(attributes), _) => self.open_existing(user, attributes.file, options).await,
-                (None, None) => Err(FileError::NotFound.into()),
-                (None, Some(_)) if resolved.requires_directory => Err(FileError::IsDirectory.into()),
-                (None, Some(mode)) => {
-                    let striping = options.striping.clone();
-                    let created = self.create_file(
-                        user,
-                        resolved.parent,
-                        &resolved.name,
-                        mode,
-                        striping,
-                        options.access,
-                    );
-                    created.await.map(|(file, _)| file)
+        self.trace_call("open_path", async {
+            let is_exclusive = options.is_exclusive && options.create_mode.is_some();
+            loop {
+                let resolved = self.walk_path(user, path.as_ref(), !is_exclusive).await?;
+                let result = match (resolved.attributes, options.create_mode) {
+                    (Some(_), _) if is_exclusive => Err(FileError::AlreadyExists.into()),
+                    (Some(attributes), _) => self.open_existing(user, attributes.file, options).await,
+                    (None, None) => Err(FileError::NotFound.into()),
+                    (None, Some(_)) if resolved.requires_directory => Err(FileError::IsDirectory.into()),
+                    (None, Some(mode)) => {
+                        let striping = options.striping.clone();
+                        let created = self.create_file(
+                            user,
+                            resolved.parent,
+                            &resolved.name,
+                            mode,
+                            striping,
+                            options.access,
+                        );
+                        created.await.map(|(file, _)| file)
+                    }
+                };
+                match result {
+                    // Another client created or removed the entry after the lookup.
+                    Err(Error::File(FileError::AlreadyExists)) if !is_exclusive => {}
+                    Err(Error::File(FileError::StaleHandle)) => {}
+                    result => return result,
                 }
-            };
-            match result {
-                // Another client created or removed the entry after the lookup.
-                Err(Error::File(FileError::AlreadyExists)) if !is_exclusive => {}
-                Err(Error::File(FileError::StaleHandle)) => {}
-                result => return result,
             }
-        }
+        })
+        .await
     }
 
     async fn open_existing(&self, user: &User, file: FileId, options: &OpenOptions) -> Result<File> {
@@ -153,24 +162,30 @@ impl Client {
         mode: u16,
         new_file: NewFile,
     ) -> Result<Attributes> {
-        let resolved = self.walk_path(user, path.as_ref(), false).await?;
-        if resolved.attributes.is_some() {
-            return Err(FileError::AlreadyExists.into());
-        }
-        if resolved.requires_directory && new_file != NewFile::Directory {
-            return Err(FileError::NotFound.into());
-        }
-        self.create_entry(user, resolved.parent, &resolved.name, mode, new_file).await
+        self.trace_call("create_path", async {
+            let resolved = self.walk_path(user, path.as_ref(), false).await?;
+            if resolved.attributes.is_some() {
+                return Err(FileError::AlreadyExists.into());
+            }
+            if resolved.requires_directory && new_file != NewFile::Directory {
+                return Err(FileError::NotFound.into());
+            }
+            self.create_entry(user, resolved.parent, &resolved.name, mode, new_file).await
+        })
+        .await
     }
 
     /// Removes a file, a symbolic link or an empty directory.
     pub async fn remove_path(&self, user: &User, path: impl AsRef<Path>) -> Result<()> {
-        let ResolvedPath { parent, name, attributes, .. } =
-            self.walk_path(user, path.as_ref(), false).await?;
-        match attributes.ok_or(FileError::NotFound)?.kind {
-            FileKind::Directory => self.remove_directory(user, parent, &name).await,
-            _ => self.unlink_file(user, parent, &name).await,
-        }
+        self.trace_call("remove_path", async {
+            let ResolvedPath { parent, name, attributes, .. } =
+                self.walk_path(user, path.as_ref(), false).await?;
+            match attributes.ok_or(FileError::NotFound)?.kind {
+                FileKind::Directory => self.remove_directory(user, parent, &name).await,
+                _ => self.unlink_file(user, parent, &name).await,
+            }
+        })
+        .await
     }
 
     /// Renames an entry atomically. Neither last component is followed.
@@ -181,12 +196,15 @@ impl Client {
         new_path: impl AsRef<Path>,
         mode: RenameMode,
     ) -> Result<()> {
-        let old = self.walk_path(user, old_path.as_ref(), false).await?;
-        let new = self.walk_path(user, new_path.as_ref(), false).await?;
-        let moves_file = old.attributes.is_some_and(|attributes| attributes.kind != FileKind::Directory);
-        if moves_file && new.requires_directory && mode != RenameMode::Exchange {
-            return Err(FileError::NotDirectory.into());
-        }
-        self.rename_entry(user, old.parent, &old.name, new.parent, &new.name, mode).await
+        self.trace_call("rename_path", async {
+            let old = self.walk_path(user, old_path.as_ref(), false).await?;
+            let new = self.walk_path(user, new_path.as_ref(), false).await?;
+            let moves_file = old.attributes.is_some_and(|attributes| attributes.kind != FileKind::Directory);
+            if moves_file && new.requires_directory && mode != RenameMode::Exchange {
+                return Err(FileError::NotDirectory.into());
+            }
+            self.rename_entry(user, old.parent, &old.name, new.parent, &new.name, mode).await
+        })
+        .await
     }
 }

@@ -312,7 +312,12 @@ impl RequestRunner {
         let operation = journal.record_call(Box::pin(operation(caller.clone())));
         let task = Box::pin(async move {
             // Once the process is gone, its change must not land on its successor's data.
-            let result = caller.run_until_killed(&client, class, operation).await;
+            let call = caller.run_until_killed(&client, class, operation);
+            // The wait for another program's lock is no stall. The library traces the other calls on locks.
+            let result = match class {
+                RequestClass::Lock => call.await,
+                _ => client.trace_call(std::any::type_name::<F>(), call).await,
+            };
             tracing::trace!(request = std::any::type_name::<F>(), duration = ?start_time.elapsed());
             reply.respond(result.unwrap_or(Err(Errno::EINTR)));
             // Until now, the kernel could have resent the request.

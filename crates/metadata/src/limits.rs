@@ -114,6 +114,14 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
                 MAX_MOUNT_POINT_LENGTH,
             )
         }
+        Session(SessionRequest::ReportSlowCalls(request)) => {
+            check_limit("call count", request.calls.len(), ReportSlowCalls::MAX_CALL_COUNT)?;
+            request.calls.iter().try_for_each(|call| {
+                check_limit("part count", call.parts.len(), SlowCall::MAX_PART_COUNT)?;
+                let mut names = call.parts.iter().flat_map(|part| &part.server).chain([&call.name]);
+                names.try_for_each(|name| check_limit("name length", name.len(), MAX_LABEL_LENGTH))
+            })
+        }
         Session(SessionRequest::ReportActivity(request)) => {
             check_limit("row count", request.rows.len(), ReportActivity::MAX_ROW_COUNT)
         }

@@ -21,4 +21,6 @@ pub use tls::{
 };
 #[cfg(any(test, feature = "testing"))]
 pub use transport::EchoService;
-pub use transport::{CallError, Lane, Peer, Responder, Role, RpcError, Service, Transfer, Transport};
+pub use transport::{
+    CallError, Lane, Peer, ReplyTiming, Responder, Role, RpcError, Service, Transfer, Transport,
+};

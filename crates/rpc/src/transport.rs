@@ -1,5 +1,6 @@
 //! The interface between services and the network.
 
+use std::cell::Cell;
 use std::future::Future;
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
@@ -31,6 +32,30 @@ pub struct Transfer {
     pub flow: Flow,
     /// The file data that the reply is expected to have.
     pub reply_size: u64,
+}
+
+/// The parts of a call's duration that were not spent in the network.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplyTiming {
+    /// The request waited in this process for link credit, a connection or the socket.
+    pub queue_time: Duration,
+    /// The peer had the request.
+    pub hold_time: Duration,
+}
+
+thread_local! {
+    static LAST_REPLY_TIMING: Cell<Option<ReplyTiming>> = const { Cell::new(None) };
+}
+
+impl ReplyTiming {
+    /// Returns the timing of the call whose future has just completed on this thread, if its transport measures it.
+    pub fn take_last() -> Option<Self> {
+        LAST_REPLY_TIMING.take()
+    }
+
+    pub(crate) fn set_last(self) {
+        LAST_REPLY_TIMING.set(Some(self));
+    }
 }
 
 /// What a certificate entitles its holder to.
@@ -107,6 +132,11 @@ pub trait Transport: Send + Sync + 'static {
     /// Returns whether `address` accepts a new connection. The future has no timeout.
     fn probe_port(&self, _address: SocketAddr) -> BoxFuture<'static, bool> {
         Box::pin(std::future::ready(true))
+    }
+
+    /// Returns the name in the credential of the last peer at `address`.
+    fn find_peer_name(&self, _address: SocketAddr) -> Option<Arc<str>> {
+        None
     }
 }
 

@@ -8,7 +8,7 @@ use stripefs_flow::{Class, Flow, MAX_SMALL_BYTES, SendCredit};
 use stripefs_layout::{BootTime, Epoch, ObjectId};
 use stripefs_protocol::Call;
 use stripefs_protocol::archive::ArchiveError;
-use stripefs_protocol::metadata::{FileError, MetadataError, Route, RouteFailure};
+use stripefs_protocol::metadata::{DelayCause, FileError, MetadataError, Route, RouteFailure};
 use stripefs_protocol::storage::{ObjectAccess, Read, StatObject, StorageError};
 use stripefs_protocol::timing::{NO_SPACE_TIMEOUT, SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::{CallError, Lane, RpcError, Transfer};
@@ -16,6 +16,7 @@ use stripefs_rpc::{CallError, Lane, RpcError, Transfer};
 use super::OpenFile;
 use super::view::{LayoutView, ObjectView};
 use crate::retry::{Retry, create_unreachable_error};
+use crate::slow_calls::Wait;
 use crate::{Error, Result, WaitPolicy};
 
 /// How long a server that has just been silent gets to answer, before it is reported again.
@@ -40,6 +41,7 @@ impl OpenFile {
         }
         let (context, address) = (&self.context, target.route.primary.address);
         let start_time = context.runtime.get_boot_time();
+        let _wait = Wait::begin_for_server(DelayCause::Queue, Some(address));
         let credit = context.shards.credits.acquire_credit(address, flow, size).await;
         let now = context.runtime.get_boot_time();
         // Otherwise the waiting calls would each take their own timeout, one window after another.
@@ -195,6 +197,8 @@ impl OpenFile {
         object: ObjectId,
         mut error: AttemptError,
     ) -> Result<()> {
+        let address = view.get_object(object).ok().map(|target| target.route.primary.address);
+        let _wait = Wait::begin_for_server(DelayCause::Retry, address);
         if let CallError::Service(StorageError::Archive(ArchiveError::Fetching { offset })) = error {
             let target = view.get_object(object)?;
             let (access, range) = (target.create_access(view.capability), offset..offset.saturating_add(1));

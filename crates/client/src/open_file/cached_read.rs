@@ -14,13 +14,14 @@ use stripefs_coding::ByteChain;
 use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, Generation};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{LeaseQuery, RequestSeal};
+use stripefs_protocol::metadata::{DelayCause, LeaseQuery, RequestSeal};
 use stripefs_rpc::batch_sends;
 
 use super::leased_references::{MAX_SMALL_READ_SIZE, PageRequests};
 use super::read_pattern::{BLOCK_SIZE, MAX_EXTENT_SIZE, PAGE_SIZE, Prediction, ReadPattern};
 use super::{OpenFile, ReadSource};
 use crate::cache::{Extent, FetchKind, FileLease};
+use crate::slow_calls::Wait;
 use crate::{Error, Result};
 
 /// A shorter read fetches the aligned pages around it, or the blocks if their other pages are likely to be read.
@@ -116,6 +117,7 @@ impl OpenFile {
         let mut parts = ByteChain::default();
         for extent in extents {
             let Range { start, end } = extent.range;
+            let _wait = (!extent.data.initialized()).then(|| Wait::begin(DelayCause::Queue));
             match extent.data.wait().await {
                 Ok(data) if data.len() as u64 == end - start => {
                     let part = range.start.clamp(start, end) - start..range.end.clamp(start, end) - start;

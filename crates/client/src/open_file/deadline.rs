@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefs_layout::BootTime;
+use stripefs_protocol::metadata::DelayCause;
 use stripefs_protocol::storage::{ExtendDeadline, Mutate};
 use stripefs_protocol::timing::{DEADLINE_EXTENSION_INTERVAL, WRITE_ATTEMPT_LIFETIME};
 use stripefs_rpc::Lane;
@@ -13,6 +14,7 @@ use super::view::ObjectView;
 use super::{LockEpoch, OpenFile};
 use crate::Result;
 use crate::retry::{MIN_ATTEMPT_LIFETIME, create_unreachable_error};
+use crate::slow_calls::Wait;
 
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -46,6 +48,7 @@ impl OpenFile {
 
     /// No session expires during a metadata outage, so the next renewal decides whether the locks are held.
     pub(super) async fn wait_for_lease(&self) {
+        let _wait = Wait::begin(DelayCause::Lease);
         self.context.log_wait(|| {
             let reason = format!("writes to file {} need a renewal of the lease on its locks", self.id);
             create_unreachable_error("the metadata service", reason)

@@ -13,12 +13,14 @@ use stripefs_coding::get_data_count;
 use stripefs_flow::Flow;
 use stripefs_layout::BootTime;
 use stripefs_protocol::coding::{ReferenceSlice, SHARED_OWNER};
+use stripefs_protocol::metadata::DelayCause;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::SendGroup;
 use tokio::sync::oneshot;
 
 use super::OpenFile;
 use super::view::LayoutView;
+use crate::slow_calls::Wait;
 
 /// Bounds the wait for a batch while the running writes are stalled.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
@@ -207,7 +209,10 @@ impl OpenFile {
         });
         match result {
             Ok(running) => Admission { running, ..Admission::default() },
-            Err(receiver) => receiver.await.unwrap_or_default(),
+            Err(receiver) => {
+                let _wait = Wait::begin(DelayCause::Queue);
+                receiver.await.unwrap_or_default()
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use stripefs_layout::{BootTime, ClientId, FileId, Generation, ObjectId};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{FileError, LayoutGrant, WaitForPageRecalls};
+use stripefs_protocol::metadata::{DelayCause, FileError, LayoutGrant, WaitForPageRecalls};
 use stripefs_protocol::page_lease::*;
 use stripefs_protocol::timing::{PAGE_LEASE_DURATION, SILENCE_TIMEOUT, TRUNCATE_RECALL_TIMEOUT};
 use stripefs_rpc::Lane;
@@ -20,6 +20,7 @@ use tokio::sync::SetOnce;
 use super::OpenFile;
 use super::view::LayoutView;
 use crate::context::Context;
+use crate::slow_calls::Wait;
 use crate::{Error, Result};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -310,6 +311,7 @@ impl OpenFile {
 
     /// Waits until every change that was committed before the call is recalled.
     pub(crate) async fn wait_for_recalls(&self) {
+        let _wait = Wait::begin(DelayCause::Lease);
         let (number, leader_wait) = {
             let state = self.publications.lock();
             (state.started_count + u64::from(!state.next_batch.is_empty()), state.find_running_leader_wait())
@@ -392,6 +394,7 @@ impl OpenFile {
         get_lease_end: fn(&mut Publications) -> &mut BootTime,
         recall: impl Future<Output = T>,
     ) -> Option<T> {
+        let _wait = Wait::begin(DelayCause::Lease);
         let runtime = &self.context.runtime;
         let start_time = runtime.get_boot_time();
         if start_time < *get_lease_end(&mut self.publications.lock()) {
@@ -422,6 +425,7 @@ impl OpenFile {
         range: Range<u64>,
         subscriptions: &[Subscription],
     ) -> bool {
+        let _wait = Wait::begin(DelayCause::Lease);
         let (context, mut expiries) = (&self.context, BTreeMap::<_, (BootTime, u64)>::new());
         for (Subscription { subscriber, holders, .. }, expiry) in
             convert_subscriptions(subscriptions, context.runtime.get_boot_time())

@@ -115,6 +115,9 @@ impl Leader {
                 encode_response::<StartArchiveAction>(migration)
             }
             Request::GetActivity(request) => encode_response::<GetActivity>(self.get_activity(request).await),
+            Request::GetSlowCalls(GetSlowCalls { limit }) => encode_response::<GetSlowCalls>(
+                self.reports.lock().list_slow_calls(limit.into(), self.runtime.get_boot_time()),
+            ),
             Request::ListNodes(_) => {
                 encode_response::<ListNodes>(self.reports.lock().list_nodes(self.runtime.get_boot_time()))
             }

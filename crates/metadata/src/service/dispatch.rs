@@ -121,6 +121,7 @@ impl Leader {
                 | Administration::ListUnreadableFiles(_)
                 | Administration::GetPaths(_)
                 | Administration::GetActivity(_)
+                | Administration::GetSlowCalls(_)
                 | Administration::ListNodes(_)
                 | Administration::ListScrubReports(_)
                 | Administration::ListRevokedNames(_),
@@ -253,6 +254,10 @@ impl Leader {
             Request::HoldGeneration(HoldGeneration { file, duration }) => {
                 self.barrier_pauses.hold_generation(file, duration, self.runtime.get_boot_time());
                 encode_response::<HoldGeneration>(())
+            }
+            Request::ReportSlowCalls(report) => {
+                self.reports.lock().record_slow_calls(report, self.runtime.get_boot_time());
+                encode_response::<ReportSlowCalls>(())
             }
             Request::ReportActivity(report) => {
                 self.record_activity(report);

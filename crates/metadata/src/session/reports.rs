@@ -12,6 +12,7 @@ use stripefs_protocol::verification::ReportScrub;
 
 /// Further nodes are not listed.
 const MAX_NODE_COUNT: usize = 65_536;
+const MAX_SLOW_CALL_COUNT: usize = 256;
 
 /// A node that has missed two reports is left out.
 fn is_recent(arrival_time: BootTime, now: BootTime) -> bool {
@@ -23,6 +24,8 @@ pub(crate) struct ReportTable {
     clients: BTreeMap<SessionId, (Arc<ReportActivity>, BootTime)>,
     nodes: BTreeMap<SocketAddr, (NodeStatus, BootTime)>,
     scrubs: BTreeMap<ServerId, (ReportScrub, BootTime)>,
+    /// With the arrival time, the slowest first.
+    slow_calls: Vec<(SessionId, SlowCall, BootTime)>,
 }
 
 impl ReportTable {
@@ -42,6 +45,22 @@ impl ReportTable {
     pub fn list_activity(&mut self, now: BootTime) -> Vec<Arc<ReportActivity>> {
         self.clients.retain(|_, (_, arrival_time)| is_recent(*arrival_time, now));
         self.clients.values().map(|(report, _)| report.clone()).collect()
+    }
+
+    pub fn record_slow_calls(&mut self, ReportSlowCalls { session, calls }: ReportSlowCalls, now: BootTime) {
+        self.slow_calls.retain(|(owner, old, arrival_time)| {
+            now - *arrival_time < GetSlowCalls::MAX_AGE
+                && (*owner != session || calls.iter().all(|call| call.number != old.number))
+        });
+        self.slow_calls.extend(calls.into_iter().map(|call| (session, call, now)));
+        self.slow_calls.sort_by_key(|(_, call, _)| Reverse(call.duration));
+        self.slow_calls.truncate(MAX_SLOW_CALL_COUNT);
+    }
+
+    pub fn list_slow_calls(&self, limit: usize, now: BootTime) -> Vec<(SessionId, SlowCall)> {
+        let recent =
+            self.slow_calls.iter().filter(|(.., arrival_time)| now - *arrival_time < GetSlowCalls::MAX_AGE);
+        recent.take(limit).map(|(session, call, _)| (*session, call.clone())).collect()
     }
 
     pub fn record_node(&mut self, latest: ReportNode, now: BootTime) {

@@ -67,6 +67,7 @@ define_requests! {
         ListScrubReports => Vec<ReportScrub>,
         ListSharedSlices => Option<SharedSlicePage>,
         DeclareTargetLost => (),
+        GetSlowCalls => Vec<(stripefs_layout::SessionId, SlowCall)>,
     }
 }
 

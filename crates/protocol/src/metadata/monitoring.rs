@@ -114,6 +114,85 @@ pub struct ActivitySummary {
     pub groups: Vec<ActivityGroup>,
 }
 
+/// What a call of a program has waited for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum DelayCause {
+    /// Flow control, a connection, or a batch or a read-ahead of the same client.
+    #[error("queue")]
+    Queue,
+    /// A request to a storage server is unanswered, or was in the network.
+    #[error("server")]
+    Server,
+    /// A storage server has held a request, for its own disk or for the other copies.
+    #[error("disk")]
+    Disk,
+    /// The time after a refusal or a lost connection, including the wait for a failover.
+    #[error("retry")]
+    Retry,
+    /// The grant, renewal or recall of a lease.
+    #[error("lease")]
+    Lease,
+    #[error("metadata")]
+    Metadata,
+    /// Anything else, such as the client's CPU, its kernel or its other calls on the file.
+    #[error("client")]
+    Client,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DelayPart {
+    pub cause: DelayCause,
+    /// The name of a storage server, or its address if the client has never reached it.
+    pub server: Option<String>,
+    pub duration: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlowCall {
+    /// A later report of the same call replaces this one.
+    pub number: u64,
+    pub name: String,
+    pub file: Option<FileId>,
+    pub duration: Duration,
+    /// It had not returned when it was reported.
+    pub is_waiting: bool,
+    /// The longest first.
+    pub parts: Vec<DelayPart>,
+}
+
+impl SlowCall {
+    pub const MAX_PART_COUNT: usize = 6;
+
+    pub fn format_parts(&self) -> String {
+        let format_part = |DelayPart { cause, server, duration }: &DelayPart| match server {
+            Some(server) => format!("{cause} {:.2} s ({server})", duration.as_secs_f64()),
+            None => format!("{cause} {:.2} s", duration.as_secs_f64()),
+        };
+        Vec::from_iter(self.parts.iter().map(format_part)).join(", ")
+    }
+}
+
+/// The session's slowest calls since its last report. It is not repeated if it is lost. Needs version 5.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportSlowCalls {
+    pub session: SessionId,
+    pub calls: Vec<SlowCall>,
+}
+
+impl ReportSlowCalls {
+    pub const MAX_CALL_COUNT: usize = 8;
+}
+
+/// Returns the slowest calls that were reported within [`Self::MAX_AGE`], the slowest first. Needs version 5.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSlowCalls {
+    pub limit: u16,
+}
+
+impl GetSlowCalls {
+    pub const MAX_AGE: Duration = Duration::from_secs(60);
+}
+
 /// The file data that a storage server's targets have handled.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {

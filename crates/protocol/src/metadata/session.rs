@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stripefs_layout::{ClientId, FileId, Generation, SessionId};
 
 use super::{
-    ClientDescription, FileLock, LayoutLock, MetadataError, MetadataRequest, ReportActivity,
+    ClientDescription, FileLock, LayoutLock, MetadataError, MetadataRequest, ReportActivity, ReportSlowCalls,
     RequestAllowance, RequestId,
 };
 use crate::define_requests;
@@ -24,6 +24,7 @@ define_requests! {
         WaitForPageRecalls => (),
         RequestAllowance => super::QuotaDecision,
         HoldGeneration => (),
+        ReportSlowCalls => (),
     }
 }
 

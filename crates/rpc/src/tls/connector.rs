@@ -6,8 +6,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, select_all};
@@ -28,11 +28,11 @@ use super::descriptors::{SocketGuard, wait_for_eviction};
 use super::handshake::connect_tls;
 use super::outbox::Outbox;
 use super::socket::{Progress, SocketPair, TlsStream, split_socket};
-use super::transit::get_time_since;
+use super::transit::{get_milliseconds, get_time_since};
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
 use super::{TICK_INTERVAL, count_ticks, create_ticker};
 use crate::credential::parse_identity;
-use crate::{Credential, Lane, Role, RpcError, Transfer, Transport};
+use crate::{Credential, Lane, ReplyTiming, Role, RpcError, Transfer, Transport};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
 /// The kernel repeats a lost SYN only after `SILENCE_TIMEOUT`, so further sockets try meanwhile.
@@ -74,12 +74,16 @@ struct Shared {
     send_credits: LinkCredits,
     receive_credits: LinkCredits,
     revoked_names: watch::Sender<BTreeSet<String>>,
+    peer_names: Mutex<FxHashMap<SocketAddr, Arc<str>>>,
     /// Packets are queued under this lock, so a task can remove its empty channel without a race.
     channels: RwLock<FxHashMap<(SocketAddr, Lane), Arc<Channel>>>,
 }
 
 struct PendingReply {
-    sender: oneshot::Sender<Result<Frame, RpcError>>,
+    /// Also gets the `send_time` of the reply's packet.
+    sender: oneshot::Sender<(Result<Frame, RpcError>, Option<u32>)>,
+    /// The `send_time` of the request's packet.
+    request_time: Arc<OnceLock<u32>>,
     /// With the `reply_size` of its [`Transfer`]. The connection holds it, because the caller may stop polling.
     credit: Option<Box<(LinkCredit, u64)>>,
 }
@@ -93,7 +97,7 @@ impl PendingReply {
         {
             credit.complete_transfer(get_time_since(send_time));
         }
-        _ = self.sender.send(result);
+        _ = self.sender.send((result, Some(send_time)));
     }
 }
 
@@ -145,6 +149,7 @@ impl TlsTransport {
             send_credits: LinkCredits::new(runtime.clone()),
             receive_credits: LinkCredits::new(runtime),
             revoked_names: Default::default(),
+            peer_names: Mutex::default(),
             channels: RwLock::default(),
         })))
     }
@@ -174,7 +179,11 @@ impl TlsTransport {
                 reason: error.to_string(),
             })));
         }
-        let (sender, receiver) = oneshot::channel();
+        let ((sender, receiver), request_time) = (oneshot::channel(), Arc::<OnceLock<u32>>::default());
+        let (start_time, reply) = (
+            get_milliseconds() as u32,
+            PendingReply { sender, request_time: request_time.clone(), credit: None },
+        );
         let request_size = (request.get_size() - request.header.len()) as u64;
         if let Some(Transfer { flow, reply_size, .. }) = transfer
             && request_size.max(reply_size) > MAX_SMALL_BYTES
@@ -183,20 +192,30 @@ impl TlsTransport {
             let credits =
                 if reply_size > request_size { &self.0.receive_credits } else { &self.0.send_credits };
             credits.admit_transfer(address, flow, request_size.max(reply_size), move |credit| {
-                if !sender.is_closed() {
-                    let reply = PendingReply { sender, credit: Some(Box::new((credit, reply_size))) };
+                if !reply.sender.is_closed() {
+                    let reply = PendingReply { credit: Some(Box::new((credit, reply_size))), ..reply };
                     transport.queue_frame(address, lane, request, Some(reply)).outbox.start_writing();
                 }
             });
         } else {
-            self.queue_frame(address, lane, request, Some(PendingReply { sender, credit: None }))
-                .outbox
-                .start_writing();
+            self.queue_frame(address, lane, request, Some(reply)).outbox.start_writing();
         }
         Box::pin(async move {
-            receiver.await.unwrap_or_else(|_| {
-                Err(RpcError::ConnectionLost { address, reason: "the transport has stopped".to_owned() })
-            })
+            let (result, reply_time) = receiver.await.map_err(|_| RpcError::ConnectionLost {
+                address,
+                reason: "the transport has stopped".to_owned(),
+            })?;
+            if let Some((&request_time, reply_time)) = request_time.get().zip(reply_time) {
+                let measure_time = |start: u32, end: u32| {
+                    Duration::from_millis((end.wrapping_sub(start) as i32).max(0) as u64)
+                };
+                ReplyTiming {
+                    queue_time: measure_time(start_time, request_time),
+                    hold_time: measure_time(request_time, reply_time),
+                }
+                .set_last();
+            }
+            result
         })
     }
 
@@ -290,6 +309,10 @@ impl Transport for TlsTransport {
         })
     }
 
+    fn find_peer_name(&self, address: SocketAddr) -> Option<Arc<str>> {
+        self.0.peer_names.lock().get(&address).cloned()
+    }
+
     fn send_frame(&self, address: SocketAddr, lane: Lane, message: Frame) {
         match wire::check_frame(&message, self.0.request_limit) {
             Ok(()) => self.queue_frame(address, lane, message, None).outbox.start_writing(),
@@ -305,7 +328,11 @@ impl Shared {
             let ping_peer = || {
                 if lane == Lane::Control { 0 } else { TlsTransport(self.clone()).ping_peer(channel.address) }
             };
-            let result = match Box::pin(self.connect(&channel, &progress)).await {
+            let connection = Box::pin(self.connect(&channel, &progress)).await;
+            let record_name = |(_, name): &(_, Arc<str>)| {
+                drop(self.peer_names.lock().insert(channel.address, name.clone()))
+            };
+            let result = match connection.inspect(record_name) {
                 Ok((stream, name)) => tokio::select! {
                     biased;
                     () = self.wait_for_revocation(&name) => {
@@ -379,6 +406,7 @@ impl Channel {
     fn queue_frame(&self, kind: Kind, flow_key: u64, frame: Frame, reply: Option<PendingReply>) {
         let mut state = self.state.lock();
         let was_busy = state.is_busy();
+        let send_time_cell = reply.as_ref().map(|reply| reply.request_time.clone());
         let id = match reply {
             Some(reply) => {
                 state.call_count += 1;
@@ -391,7 +419,7 @@ impl Channel {
                 0
             }
         };
-        self.outbox.push_packet(Packet::new(kind, id, frame), flow_key, None);
+        self.outbox.push_packet(Packet { send_time_cell, ..Packet::new(kind, id, frame) }, flow_key, None);
         drop(state);
         if !was_busy {
             self.became_busy.notify_one();
@@ -413,7 +441,7 @@ impl Channel {
         self.outbox.discard_packets();
         drop(state);
         for reply in calls.into_values().chain(polls.into_values()) {
-            let _ = reply.sender.send(Err(error.clone()));
+            let _ = reply.sender.send((Err(error.clone()), None));
         }
     }
 

@@ -370,7 +370,7 @@ impl Drop for PendingCall {
             },
         };
         connection.queue_packet(
-            Packet { kind, id: self.id, frame, time_offset: self.time_offset },
+            Packet { time_offset: self.time_offset, ..Packet::new(kind, self.id, frame) },
             self.credit.take(),
         );
     }

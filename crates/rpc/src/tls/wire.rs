@@ -8,6 +8,7 @@
 //! time that the server has held the call, so the caller can compute the time in the network.
 
 use std::io;
+use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, BufMut, Bytes};
 use stripefs_protocol::{Frame, WIRE_VERSION};
@@ -64,11 +65,13 @@ pub(super) struct Packet {
     pub frame: Frame,
     /// Added to the clock for the packet's `send_time`.
     pub time_offset: u32,
+    /// Gets the packet's `send_time`.
+    pub send_time_cell: Option<Arc<OnceLock<u32>>>,
 }
 
 impl Packet {
     pub fn new(kind: Kind, id: u64, frame: Frame) -> Self {
-        Self { kind, id, frame, time_offset: 0 }
+        Self { kind, id, frame, time_offset: 0, send_time_cell: None }
     }
 }
 
@@ -193,7 +196,8 @@ pub(super) async fn write_packets(
 ) -> io::Result<()> {
     let mut copied = Vec::with_capacity(INITIAL_COPY_CAPACITY);
     let send_time = get_milliseconds() as u32;
-    for Packet { kind, id, frame, time_offset } in packets {
+    for Packet { kind, id, frame, time_offset, send_time_cell } in packets {
+        send_time_cell.inspect(|cell| _ = cell.set(send_time));
         Counter::SentMessages.add_count(1);
         copied.put_u8(kind as u8);
         copied.put_u64(id);

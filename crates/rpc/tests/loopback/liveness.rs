@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use stripefs_protocol::Frame;
 use stripefs_protocol::timing::{POLL_QUIET_DURATION, SILENCE_TIMEOUT};
-use stripefs_rpc::{Lane, RpcError, TlsTransport, Transport};
+use stripefs_rpc::{Lane, ReplyTiming, RpcError, TlsTransport, Transport};
 
 use crate::support::{LinkState, Proxy, Server, create_frame, wait_until};
 
@@ -148,4 +148,21 @@ async fn a_held_poll_costs_few_packets_and_still_notices_a_silent_peer() {
     );
     proxy.set_state(LinkState::Stalled);
     assert!(matches!(reply.await, Err(RpcError::ConnectionLost { reason, .. }) if reason.contains("silent")));
+}
+
+#[tokio::test]
+async fn a_reply_tells_how_long_the_service_held_the_call() {
+    let mut server = Server::start();
+    let (transport, start_time) = (server.create_transport(), Instant::now());
+    let reply = transport.call_frame(server.address, Lane::Control, Frame::default());
+    let call = server.receive_frame().await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    call.responder.unwrap().respond_with_frame(call.frame);
+    reply.await.unwrap();
+    let ReplyTiming { queue_time, hold_time } = ReplyTiming::take_last().unwrap();
+    // Each time is rounded to milliseconds.
+    let rounding = Duration::from_millis(4);
+    assert!(hold_time + rounding >= Duration::from_millis(300), "{hold_time:?}");
+    assert!(queue_time + hold_time <= start_time.elapsed() + rounding, "{queue_time:?}, {hold_time:?}");
+    assert!(transport.find_peer_name(server.address).is_some());
 }

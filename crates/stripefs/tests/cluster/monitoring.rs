@@ -175,6 +175,27 @@ fn top_attributes_writes_to_their_client_user_file_and_job() {
 }
 
 #[test]
+fn a_call_that_waits_for_paused_servers_appears_in_the_log_and_in_top() {
+    let cluster = TestCluster::start(2, 1);
+    let mut file = cluster.open_file(0, "file");
+    file.write_all(b"first").unwrap();
+    let servers = [0, 1].map(NodeName::for_storage);
+    servers.iter().for_each(|&server| cluster.pause_node(server).unwrap());
+    let writer = std::thread::spawn(move || file.write_all(b"second"));
+    wait_until("the log has the call", || {
+        let log = fs::read_to_string(cluster.get_log_path(NodeName::for_mount(0))).unwrap();
+        log.lines().any(|line| line.contains("slow call: write has waited") && line.contains("(storage-"))
+    });
+    wait_until("top has the call", || {
+        let is_expected =
+            |line: &str| ["write", "/mnt/0", "(storage-"].iter().all(|part| line.contains(part));
+        cluster.run_command("top").lines().any(is_expected)
+    });
+    servers.iter().for_each(|&server| cluster.resume_node(server).unwrap());
+    writer.join().unwrap().unwrap();
+}
+
+#[test]
 fn an_evicted_mount_refuses_writes_through_its_locked_handles_and_keeps_working() {
     let cluster = TestCluster::start(2, 2);
     wait_until("the idle mounts are listed", || {

@@ -31,6 +31,7 @@ mod scale;
 mod scrub;
 mod sessions;
 mod shard_syncs;
+mod slow_calls;
 mod slow_disks;
 mod space;
 mod status;

@@ -11,8 +11,8 @@ use stripefs_cli_common::named_file::NamedFile;
 use stripefs_client::Administration;
 use stripefs_layout::{FileId, SessionId};
 use stripefs_protocol::metadata::{
-    Activity, ActivityGroup, ActivityGrouping, ActivityOrder, ActivitySummary, GetActivity, ListClients,
-    REPORT_INTERVAL,
+    Activity, ActivityGroup, ActivityGrouping, ActivityOrder, ActivitySummary, DelayPart, GetActivity,
+    GetSlowCalls, ListClients, REPORT_INTERVAL, SlowCall,
 };
 use stripefs_terminal::output::{escape_text, format_table, print_json, print_line};
 use stripefs_terminal::size::format_size;
@@ -22,6 +22,7 @@ use super::client::format_client;
 const DEFAULT_ROW_COUNT: u16 = 20;
 /// Two lines of totals, the table's header, and the cursor's line.
 const OTHER_LINE_COUNT: u16 = 4;
+const SLOW_CALL_COUNT: u16 = 5;
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -41,7 +42,7 @@ enum Order {
     Calls,
 }
 
-/// Show the busiest clients, users, files or Slurm jobs; on a terminal it refreshes until Ctrl-C
+/// Show the busiest clients, users, files or Slurm jobs, and the slowest calls; on a terminal it refreshes until Ctrl-C
 #[derive(Args)]
 #[command(after_help = "Examples:
   stripefs top job
@@ -86,6 +87,66 @@ pub fn format_rate(rate: &Activity) -> String {
     format!("read {read}/s, write {written}/s, {} metadata calls/s", rate.metadata_count)
 }
 
+async fn fetch_client_names(
+    administration: &Administration,
+    sessions: Vec<SessionId>,
+) -> stripefs_client::Result<Names> {
+    let clients = administration.call(ListClients { sessions: Some(sessions) }).await?;
+    Ok(clients.iter().map(|client| (client.session.0, format_client(&client.description).into())).collect())
+}
+
+#[derive(Default)]
+struct SlowCalls {
+    calls: Vec<(SessionId, SlowCall)>,
+    client_names: Names,
+}
+
+impl SlowCalls {
+    async fn fetch_slowest(administration: &Administration) -> stripefs_client::Result<Self> {
+        if !administration.fetch_cluster_version().await?.is_current() {
+            return Ok(Self::default());
+        }
+        let calls = administration.call(GetSlowCalls { limit: SLOW_CALL_COUNT }).await?;
+        let sessions = calls.iter().map(|(session, _)| *session).collect();
+        Ok(Self { calls, client_names: fetch_client_names(administration, sessions).await? })
+    }
+
+    /// Returns what follows the main table.
+    fn format_section(&self) -> String {
+        if self.calls.is_empty() {
+            return String::new();
+        }
+        let format_row = |(session, call): &(SessionId, SlowCall)| {
+            [
+                format!("{}{:.1}", if call.is_waiting { ">" } else { "" }, call.duration.as_secs_f64()),
+                escape_text(&call.name),
+                call.file.map_or_else(|| "-".into(), |file| file.0.to_string()),
+                self.client_names.get(&session.0).map_or_else(|| "(ended)".into(), escape_text),
+                escape_text(call.format_parts()),
+            ]
+        };
+        let table =
+            format_table(["SECONDS", "CALL", "INODE", "CLIENT", "CAUSE"], self.calls.iter().map(format_row));
+        format!("\nslowest calls of the last {} s:\n{table}", GetSlowCalls::MAX_AGE.as_secs())
+    }
+
+    fn convert_calls(&self) -> Value {
+        let convert_part = |DelayPart { cause, server, duration }: &DelayPart| json!({ "cause": cause.to_string(), "server": server, "seconds": duration.as_secs_f64() });
+        let convert_call = |(session, call): &(SessionId, SlowCall)| {
+            json!({
+                "session": session.0,
+                "client": self.client_names.get(&session.0).map(|name| String::from_utf8_lossy(name)),
+                "call": call.name,
+                "inode": call.file.map(|file| file.0),
+                "seconds": call.duration.as_secs_f64(),
+                "is_waiting": call.is_waiting,
+                "parts": Vec::from_iter(call.parts.iter().map(convert_part)),
+            })
+        };
+        self.calls.iter().map(convert_call).collect()
+    }
+}
+
 impl TopArguments {
     async fn fetch_summary(
         &self,
@@ -106,14 +167,7 @@ impl TopArguments {
         let summary = administration.call(GetActivity { grouping, order, limit }).await?;
         let ids = summary.groups.iter().filter_map(|group| group.id);
         let names = match self.grouping {
-            Grouping::Client => {
-                let clients =
-                    administration.call(ListClients { sessions: Some(ids.map(SessionId).collect()) }).await?;
-                clients
-                    .iter()
-                    .map(|client| (client.session.0, format_client(&client.description).into()))
-                    .collect()
-            }
+            Grouping::Client => fetch_client_names(administration, ids.map(SessionId).collect()).await?,
             Grouping::User => ids.filter_map(|id| Some((id, find_user_name(id.try_into().ok()?)?))).collect(),
             Grouping::File => {
                 let files = NamedFile::look_up_all(administration, ids.map(FileId).collect()).await?;
@@ -166,9 +220,15 @@ impl TopArguments {
     async fn refresh_terminal(&self, administration: &Administration, terminal: &Term) -> Result<()> {
         loop {
             let (height, width) = terminal.size();
-            let text = match self.fetch_summary(administration, height.saturating_sub(OTHER_LINE_COUNT)).await
-            {
-                Ok((summary, names)) => self.format_summary(&summary, &names),
+            let fetch_text = async {
+                let section = SlowCalls::fetch_slowest(administration).await?.format_section();
+                let row_count =
+                    height.saturating_sub(OTHER_LINE_COUNT + section.matches('\n').count() as u16);
+                let (summary, names) = self.fetch_summary(administration, row_count).await?;
+                Ok::<_, stripefs_client::Error>(self.format_summary(&summary, &names) + &section)
+            };
+            let text = match fetch_text.await {
+                Ok(text) => text,
                 Err(error) if error.is_retryable() => format!("{}; retrying", escape_text(error.to_string())),
                 Err(error) => return Err(error.into()),
             };
@@ -185,8 +245,9 @@ impl TopArguments {
             return self.refresh_terminal(&administration, &terminal).await;
         }
         let (summary, names) = self.fetch_summary(&administration, DEFAULT_ROW_COUNT).await?;
+        let slow_calls = SlowCalls::fetch_slowest(&administration).await?;
         if !self.json {
-            return print_line(self.format_summary(&summary, &names));
+            return print_line(self.format_summary(&summary, &names) + &slow_calls.format_section());
         }
         let convert_group = |group: &ActivityGroup| {
             json!({
@@ -202,6 +263,7 @@ impl TopArguments {
             "active_client_count": summary.active_client_count,
             "row_count": summary.group_count,
             "rows": summary.groups.iter().map(convert_group).collect::<Vec<_>>(),
+            "slow_calls": slow_calls.convert_calls(),
         }))
     }
 }
