@@ -37,15 +37,20 @@ up to two servers or the tier. What was absent then returns for a repeated resto
 | A third restore without the tier reported the complete replicas of a rejected branch as current. | The second restore had released the file to a copy, which leaves no label. | A file in a restored branch is listed while a copy may be hidden. |
 | A missed copy still led 2 of 600 seeds back to freed objects. | The choice of a branch did not ask what was left of it. | The table judges the earlier branch first, and a damaged one is not chosen. |
 
+1,300 further seeds had three failures. Each fix has a unit test in `restore/tests.rs`.
+
+| Find | Cause | Fix |
+|---|---|---|
+| A repeated restore made a file `damaged` whose restripe had just swapped. | One new object did not exist yet. The first restore lacked two servers and took it for lost, and its labels replaced all that had it as new. | If all disks report, an absent object of a fill whose start is still pending is new. |
+| A restore without the tier reported an empty file as intact. | Its only replica had a label but had never been a member, so its objects counted as new. My first guess was complete replicas that an earlier restore had rejected, which is a real case too. | Both count as bypassed: objects without any history, and those of a changed file whose epoch precedes the last restore. |
+| A repeated restore undid the truncate of a released file, and did not list it. | The first lacked the tier, and a read gave the file objects, whose labels outranked the manifest's. | A later truncate in the manifest lists the file, and replaces objects that provably lack it. Comparing only the backing failed, because the fill had ended. |
+
 `--defect skip-tier-listing` and `--defect skip-index-listing` show that the checker fails.
 
 ## Limits
 
-- A release and an unlink look alike until the copy is deleted. A file whose unlink was that far returns with its copy's content, and the model accepts that.
-  [A dirty copy is deleted first](bugs/unlinked_file_returns_with_old_content.md), unless the tier fails.
+- A release and an unlink look alike until the copy is deleted, so a file whose unlink was that far returns with its last content.
+  [Stale copies are deleted first](bugs/unlinked_file_returns_with_old_content.md). [Stale replicas are not](bugs/stale_replica_revives_unlinked_file.md).
 - A file that one restore has listed can stay `outdated` in the next ones. The model requires its exact content in the
   first repetition, unless the restored cluster has continued from an older one. Later restores of the same backup can select either history, and list the file.
-- Complete replicas that no record references look current if the tier is lost. Outside of a restored branch, that takes a release and a truncate that
-  none of their servers has heard of, a restore, and then a second one of the same backup. This comes from reading; no seed has shown it.
-  A removal of their servers, or a restore without them, [did show it](bugs/restore_trusts_bypassed_replicas.md), and is fixed.
 - The simulator does not move the tier, corrupt manifests, or write between a restore with a loss and its repetition.

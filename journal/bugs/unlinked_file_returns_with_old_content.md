@@ -7,16 +7,23 @@ its name and the copy's content, lists nothing, and exits with 0.
 
 **Cause.** A release leaves the same disks and the same tier. The copy was deleted 2 to 4 s after the file, and the replicas at once.
 
-**Partial fix.** The leader deletes a dirty copy before the file. It waits 2 s for that, and then deletes the file anyway.
+**First fix.** The leader deleted a dirty copy before the file, but waited only 2 s for that, and skipped a copy that backed a running restore.
 
-**What remains.** The tier fails or takes longer, or the copy still backs a running restore from the tier. By the source, a server that was down since
-before the last write has the same effect if the restore lacks the other member of its write set.
+**Fix.** The file is deleted only after all of its stale copies, without a timeout. Until then a restore finds its replicas, and returns its last content.
+Such files have their own queue, so the tier delays no other deletion. The simulator now reads unlinked files too, and showed more stale copies than the dirty one:
+a replaced copy that awaits its deletion, and one that an earlier restore has left in the tier. From version 5, two tables index both kinds by file.
 
 | Alternative, compared on paper | Why not |
 |---|---|
-| Wait for the tier without a timeout | An outage of the tier would keep a full pool from freeing space, and writers wait for the space of unlinked files. |
-| List each file that has only a copy | That is every file that was released since the backup. |
+| List each file that has only a copy | That is every released file. |
 | Mark each release in the manifest | The file can be restored, written and unlinked after that mark. |
-| Keep one empty replica with a last label until the copy is deleted | It would work, but needs a new state of replicas and of their deletion. It was not built. |
+| Keep one empty replica with a last label until the copy is deleted | It frees the space sooner, but needs a new state of replicas and of their deletion. |
 
-**Test.** `a_dirty_copy_is_deleted_before_its_file_unless_the_tier_fails`, and the expected failure `unlinked_file_returns_with_old_content`.
+**Cost.** Such a file keeps its space during an outage of the tier, so a write to a full pool gets `ENOSPC`. If the leader changes after it has deleted a backing, and
+a client then opens the unlinked file by its ID, that client gets an I/O error instead of `ESTALE`.
+
+**Not the same bug.** A file without data in the backup returns like that, because its deletion leaves the disks and the tier as if it had never been written.
+[A stale replica](stale_replica_revives_unlinked_file.md) can still return an earlier content.
+
+**Test.** `a_file_with_a_stale_copy_is_deleted_only_after_that_copy`, and `a_copy_that_a_restore_leaves_in_the_tier_is_deleted_before_its_file`. On real processes, 0.4.0
+returned the old content, and the fix the last one.

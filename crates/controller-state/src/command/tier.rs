@@ -10,8 +10,8 @@ use crate::error::check_condition;
 use crate::record::FileUpdate;
 use crate::record::archive::{ArchiveCounters, TierRecord};
 use crate::record::tables::{
-    ABANDONED_COPIES, ARCHIVE_COPIES, FILES, HAS_ABANDONED_TIER, LAST_BACKUP, LAST_RETAINED_COPY,
-    RETIRED_COPIES, TIER,
+    ABANDONED_COPIES, ARCHIVE_COPIES, FILE_UNREFERENCED_COPIES, FILES, HAS_ABANDONED_TIER, LAST_BACKUP,
+    LAST_RETAINED_COPY, RETIRED_COPIES, TIER, UNREFERENCED_COPIES,
 };
 
 const INVALIDATION_BATCH_SIZE: usize = 256;
@@ -89,6 +89,12 @@ pub fn retire_copies(transaction: &mut dyn Transaction, copies: &[ArchiveCopyId]
 }
 
 pub fn forget_copies(transaction: &mut dyn Transaction, copies: &[ArchiveCopyId]) -> Result<(), UpdateError> {
-    copies.iter().for_each(|copy| RETIRED_COPIES.delete_row(transaction, copy));
+    for copy in copies {
+        RETIRED_COPIES.delete_row(transaction, copy);
+        if let Some(file) = UNREFERENCED_COPIES.get_row(transaction, copy)? {
+            UNREFERENCED_COPIES.delete_row(transaction, copy);
+            FILE_UNREFERENCED_COPIES.delete_row(transaction, &(file, *copy));
+        }
+    }
     Ok(())
 }

@@ -9,7 +9,8 @@ use stripefs_protocol::archive::{ArchiveCopy, CopyLabel, FileDescription, TierCo
 use stripefs_protocol::metadata::{ArchiveAction, ArchiveTotals};
 
 use crate::record::tables::{
-    ARCHIVE_COPIES, ARCHIVE_COUNTERS, FAILED_RESTORES, RETIRED_COPIES, UPLOADED_CHUNKS,
+    ARCHIVE_COPIES, ARCHIVE_COUNTERS, FAILED_RESTORES, FILE_UNREFERENCED_COPIES, FILES, RETIRED_COPIES,
+    UNREFERENCED_COPIES, UPLOADED_CHUNKS,
 };
 use crate::record::{FileRecord, RunningMigration, SealState, SourceRecord};
 
@@ -120,6 +121,39 @@ impl FileRecord {
     }
 }
 
+/// Makes the deletion of `file` wait for that of `copy`, which its record does not reference.
+pub(crate) fn index_unreferenced_copy(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+    copy: ArchiveCopyId,
+) -> Result<(), StoreError> {
+    if crate::get_cluster_version(transaction)?.is_current() {
+        UNREFERENCED_COPIES.put_row(transaction, &copy, &file);
+        FILE_UNREFERENCED_COPIES.put_row(transaction, &(file, copy), &());
+    }
+    Ok(())
+}
+
+/// Follows the deletion of the record of `file`.
+pub(crate) fn remove_unreferenced_copies(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+) -> Result<(), StoreError> {
+    for (key @ (_, copy), ()) in FILE_UNREFERENCED_COPIES.scan_rows(transaction, &file, None, usize::MAX)? {
+        UNREFERENCED_COPIES.delete_row(transaction, &copy);
+        FILE_UNREFERENCED_COPIES.delete_row(transaction, &key);
+    }
+    Ok(())
+}
+
+/// Returns the copies that the tier may hold of `file`, and that may lack its last content.
+pub fn list_stale_copies(view: &dyn View, file: FileId) -> Result<Vec<ArchiveCopyId>, StoreError> {
+    let Some(record) = FILES.get_row(view, &file)? else { return Ok(Vec::new()) };
+    let dirty_copy = record.archive.stored.filter(|stored| stored.is_dirty).map(|stored| stored.copy.id);
+    let rows = FILE_UNREFERENCED_COPIES.scan_rows(view, &file, None, usize::MAX)?;
+    Ok(rows.into_iter().map(|((_, copy), ())| copy).chain(dirty_copy).collect())
+}
+
 /// What the indexes hold about one file.
 #[derive(Default, PartialEq, Eq)]
 pub struct ArchiveEntries {
@@ -165,6 +199,7 @@ impl ArchiveEntries {
         for copy in previous.copies.difference(&self.copies) {
             ARCHIVE_COPIES.delete_row(transaction, copy);
             RETIRED_COPIES.put_row(transaction, copy, &());
+            index_unreferenced_copy(transaction, file, *copy)?;
         }
         if let Some(copy) = previous.upload.filter(|_| self.upload != previous.upload) {
             for (key, _) in UPLOADED_CHUNKS.scan_rows(transaction, &copy, None, usize::MAX)? {

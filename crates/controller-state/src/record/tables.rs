@@ -51,6 +51,10 @@ pub const TIER: Table<(), TierRecord> = Table::new(160);
 /// Every copy that a file record references.
 pub const ARCHIVE_COPIES: Table<ArchiveCopyId, FileId> = Table::new(161);
 pub const RETIRED_COPIES: Table<ArchiveCopyId, ()> = Table::new(162);
+/// The file of each copy that is retired, or that a metadata restore has left in the tier. Empty before version 5.
+pub const UNREFERENCED_COPIES: Table<ArchiveCopyId, FileId> = Table::new(241);
+/// The inverse of `UNREFERENCED_COPIES`.
+pub const FILE_UNREFERENCED_COPIES: Table<(FileId, ArchiveCopyId), ()> = Table::new(242);
 pub const ARCHIVE_COUNTERS: Table<(), ArchiveCounters> = Table::new(163);
 /// The verified chunks of each unfinished upload, in pages by their first index.
 pub const UPLOADED_CHUNKS: Table<(ArchiveCopyId, u64), Vec<ChunkRun>> = Table::new(164);

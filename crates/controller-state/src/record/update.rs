@@ -12,7 +12,7 @@ use crate::UpdateError;
 use crate::command::saved_history::replace_history;
 use crate::command::shard::update_groups;
 use crate::command::timeline::has_timeline;
-use crate::record::archive::ArchiveEntries;
+use crate::record::archive::{ArchiveEntries, remove_unreferenced_copies};
 
 /// What the indexes hold about one file.
 #[derive(Default)]
@@ -188,6 +188,7 @@ impl<'a> FileUpdate<'a> {
         self.delete_proven_size()?;
         self.delete_seal_end()?;
         FILES.delete_row(self.transaction, &self.file);
+        remove_unreferenced_copies(self.transaction, self.file)?;
         super::freed::remove_absent_holders(self.transaction, self.file, |_| true)?;
         self.update_indexes(&IndexEntries::default(), false)
     }

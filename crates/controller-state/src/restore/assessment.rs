@@ -109,8 +109,18 @@ impl<'a> Assessment<'a> {
             None if record.is_released() => CopyState::Missing,
             None => CopyState::None,
         };
+        let mut object_state = assess_objects(&summary, &objects, evidence, &loss);
+        // A restore gives each object of a changed file a new epoch, unless it selects other content.
+        let mut histories =
+            objects.iter().filter(|object| !object.is_frozen()).filter_map(FoundObject::get_newest_history);
+        let is_rejected = record.generation > backup.generation
+            && histories.any(|newest| newest.activated_epoch < disks.last_restore_epoch);
+        // A replica that has never been a member can be the leftover of any later history.
+        if is_rejected || objects.iter().all(|object| object.get_newest_history().is_none()) {
+            object_state = object_state.max(ObjectState::Bypassed);
+        }
         let findings = Findings {
-            objects: assess_objects(&summary, &objects, evidence, &loss),
+            objects: object_state,
             copy: copy_state,
             is_copy_unreadable: copy.as_ref().is_some_and(|copy| copy.found.manifest.is_none()),
             lacks_copy_update: copy.as_ref().is_some_and(|copy| copy.found.has_unreadable_update),

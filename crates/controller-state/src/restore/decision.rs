@@ -18,7 +18,7 @@ pub enum FileOutcome {
 pub(super) enum ObjectState {
     /// Every member of each newest write set was found.
     Current,
-    /// The same, but the cluster has continued without the disk of one, so the file may have left these objects.
+    /// The same, but the cluster has continued without one of them, so the file may have left these objects.
     Bypassed,
     /// A member is absent, because its disk is lost or it was not created yet.
     Degraded,

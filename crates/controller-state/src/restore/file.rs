@@ -13,7 +13,8 @@ use crate::command::retirement::forget_replicas;
 use crate::migration::abort::abort_all_migrations;
 use crate::migration::backing::register_fill;
 use crate::migration::queue::enqueue_migration;
-use crate::record::tables::{MANIFEST_CHANGE_COUNT, PENDING_MANIFESTS, PROVEN_SIZES};
+use crate::record::archive::index_unreferenced_copy;
+use crate::record::tables::{ARCHIVE_COPIES, MANIFEST_CHANGE_COUNT, PENDING_MANIFESTS, PROVEN_SIZES};
 use crate::record::{FileOwner, FileRecord, FileUpdate, LayoutSummary, ObjectRecord, SealState};
 
 fn matches_targets(record: &FileRecord, evidence: &FileEvidence) -> bool {
@@ -208,6 +209,11 @@ pub fn restore_file(
         update.store_record()?;
         for (target, entry) in &all_evidence.replicas {
             forget_replicas(transaction, *target, &[entry.replica])?;
+        }
+    }
+    for copy in &all_evidence.copies {
+        if ARCHIVE_COPIES.get_row(transaction, &copy.id)?.is_none() {
+            index_unreferenced_copy(transaction, file, copy.id)?;
         }
     }
     Ok(outcome)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stripefs_consensus::Transaction;
-use stripefs_layout::{ArchiveCopyId, DEFAULT_COPY_COUNT, ServerId, TargetId};
+use stripefs_layout::{ArchiveCopyId, DEFAULT_COPY_COUNT, Epoch, ServerId, TargetId};
 
 use super::FileEvidence;
 use super::membership::{create_server, create_target};
@@ -45,6 +45,10 @@ pub struct RestoredDisks {
     pub tier_loss: TierLoss,
     /// At least the number of earlier restores since the backup, and higher than in each of them.
     pub earlier_restore_count: u64,
+    /// The first epoch of the last restore whose cluster has run.
+    pub(super) last_restore_epoch: Epoch,
+    /// At most one target has not reported. An earlier restore that has lacked an object has added such a target.
+    pub(super) has_all_targets: bool,
     pub(super) server_count: u32,
     /// The targets that have reported, and have their ID of the earlier cluster.
     pub(super) present_targets: BTreeSet<TargetId>,

@@ -287,6 +287,10 @@ pub fn restore_membership(
     reports.iter().try_for_each(|report| membership.add_report(transaction, report))?;
     membership.count_losses(reports, absent);
     membership.disks.bypassed_targets = membership.find_bypassed_targets(reports);
+    let restores =
+        reports.iter().flat_map(|report| &report.hints).filter_map(|hints| hints.ancestry.get_last_restore());
+    membership.disks.last_restore_epoch = restores.map(|(epoch, _)| epoch).max().unwrap_or_default();
+    membership.disks.has_all_targets = membership.targets.0.len() <= membership.disks.targets.len() + 1;
     if let Some(summary) = summary {
         membership.separate_absent_domains(reports, summary);
     }

@@ -1,5 +1,6 @@
 //! The cases that only a crash at one moment, or a server that was down, can leave on the targets.
 
+use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
 use stripefs_consensus::{MemoryView, StateMachine, StoreError, Transaction};
@@ -16,7 +17,9 @@ use stripefs_protocol::metadata::{JoinCluster, RegisterServer};
 use super::*;
 use crate::record::archive::StoredCopy;
 use crate::record::tables::{COUNTERS, Counters, FILES, RETIRED_COPIES, SERVERS};
-use crate::record::{ComponentObjects, FileOwner, FileRecord, GroupRecord, LayoutSummary};
+use crate::record::{
+    BackingRecord, ComponentObjects, FileOwner, FileRecord, GroupRecord, LayoutSummary, SourceRecord,
+};
 
 const FILE: FileId = FileId(2);
 const COPY: ArchiveCopy = ArchiveCopy { id: ArchiveCopyId(7), size: 100, chunk_size: 4096 };
@@ -220,6 +223,21 @@ fn a_copy_that_the_restore_has_not_seen_is_never_collected() {
         HighestIds::default().raise_counters(transaction, 1000).unwrap();
         crate::command::tier::retire_copies(transaction, &[COPY.id]).unwrap();
         assert_eq!(RETIRED_COPIES.get_row(transaction, &COPY.id), Ok(None));
+    });
+}
+
+#[test]
+fn a_copy_that_a_restore_leaves_in_the_tier_is_deleted_before_its_file() {
+    run_transaction(|transaction| {
+        let now = Timestamp::default();
+        crate::version::raise_cluster_version(transaction, ClusterVersion::CURRENT).unwrap();
+        crate::create_file(transaction, FILE, &Striping::default(), now).unwrap();
+        let mut evidence = create_evidence(&create_summary(1, false), &[], true);
+        let copy = ArchiveCopy { id: COPY.id.get_next(), ..COPY };
+        let manifest = Some((copy, FileDescription::default()));
+        evidence.copies.push(FoundCopy { id: copy.id, manifest, ..evidence.copies[0].clone() });
+        restore_file(transaction, FILE, &evidence, &RestoredDisks::default(), now).unwrap();
+        assert_eq!(crate::record::archive::list_stale_copies(transaction, FILE), Ok(vec![COPY.id]));
     });
 }
 
@@ -493,6 +511,157 @@ fn a_repeated_restore_replaces_a_stale_history_by_that_of_the_returned_replicas(
         assert_eq!(record.objects[0].write_set.members, [ReplicaId(2), ReplicaId(3)]);
         assert_eq!((outcome, record.objects[0].replicas.len()), (expected, 2));
     }
+}
+
+/// Two objects of 100 bytes. A restore has continued a stale history of the first, and the last one of the second.
+fn create_partial_fork(original: &LayoutSummary, continued: &LayoutSummary) -> FileEvidence {
+    let mut evidence = create_evidence(original, &[(2, 2, [2, 3]), (3, 2, [2, 3])], false);
+    let replicas = [(4, [4, 5]), (5, [4, 5]), (6, [6, 7]), (7, [6, 7])];
+    let replicas = replicas.map(|(id, members)| (id, RESTORED_EPOCH, members));
+    evidence.replicas.extend(create_evidence(continued, &replicas, false).replicas);
+    change_inventories(&mut evidence, 2..=7, |inventory| inventory.size = 100);
+    change_inventories(&mut evidence, 6..=7, |inventory| inventory.object = ObjectId(2));
+    evidence
+}
+
+fn change_inventories(
+    evidence: &mut FileEvidence,
+    ids: RangeInclusive<u64>,
+    change: impl Fn(&mut ObjectInventory),
+) {
+    for (_, entry) in evidence.replicas.iter_mut().filter(|(_, entry)| ids.contains(&entry.replica.0)) {
+        let InventoryContent::Object(inventory) = &mut entry.content else { unreachable!() };
+        change(inventory);
+    }
+}
+
+fn create_branch_summary(generation_offset: u64) -> LayoutSummary {
+    let mut summary = create_summary(2, false);
+    summary.record.generation = Generation(Generation::BRANCH_LENGTH + generation_offset);
+    summary
+}
+
+/// Returns the outcome, and the ID of each object's primary.
+fn restore_primaries(evidence: FileEvidence, lost_domain_count: usize) -> (FileOutcome, Vec<u64>) {
+    let (outcome, record) = restore_evidence(evidence, lost_domain_count);
+    (outcome, record.objects.iter().map(|object| object.get_primary().id.0).collect())
+}
+
+#[test]
+fn a_repeated_restore_replaces_only_the_objects_that_have_forked() {
+    for (generation_offset, lost_domain_count, expected) in
+        [(1, 0, FileOutcome::Rebuilt), (2, 0, FileOutcome::Outdated), (1, 2, FileOutcome::Outdated)]
+    {
+        let evidence =
+            create_partial_fork(&create_summary(2, false), &create_branch_summary(generation_offset));
+        assert_eq!(restore_primaries(evidence, lost_domain_count), (expected, vec![2, 6]));
+    }
+}
+
+#[test]
+fn a_returned_write_set_whose_writes_are_only_in_its_tails_has_forked() {
+    let mut evidence = create_partial_fork(&create_summary(2, false), &create_branch_summary(1));
+    let create_prefix = |epochs: &[u64]| {
+        let mut prefix = CommittedPrefix::default();
+        for &epoch in epochs {
+            prefix.last = prefix.last.get_next();
+            prefix.epoch_starts.record_version(Version { epoch: Epoch(epoch), sequence: prefix.last });
+        }
+        prefix
+    };
+    change_inventories(&mut evidence, 2..=3, |inventory| inventory.committed = create_prefix(&[1]));
+    change_inventories(&mut evidence, 4..=5, |inventory| {
+        inventory.activated_epoch = Epoch(2 * MIN_SKIPPED_ID_COUNT);
+        inventory.committed = create_prefix(&[1, 2 * MIN_SKIPPED_ID_COUNT]);
+    });
+    assert_eq!(restore_primaries(evidence, 0), (FileOutcome::Rebuilt, vec![2, 6]));
+}
+
+#[test]
+fn a_partial_fork_is_listed_if_an_object_may_have_skipped_a_truncate() {
+    for (offset, returned_size, expected) in
+        [(100, 100, FileOutcome::Rebuilt), (50, 100, FileOutcome::Rebuilt), (50, 50, FileOutcome::Outdated)]
+    {
+        let mut original = create_summary(2, false);
+        original.record.add_pending_change(Some(offset), true);
+        let mut evidence = create_partial_fork(&original, &create_branch_summary(1));
+        change_inventories(&mut evidence, 2..=3, |inventory| inventory.size = returned_size);
+        assert_eq!(restore_primaries(evidence, 0), (expected, vec![2, 6]), "{offset} {returned_size}");
+    }
+}
+
+#[test]
+fn a_partial_fork_does_not_undo_a_part_of_the_later_changes() {
+    let (original, mut continued) = (create_summary(2, false), create_branch_summary(2));
+    let later_time = Timestamp { seconds: 1, ..Timestamp::default() };
+    let mut written = create_partial_fork(&original, &continued);
+    change_inventories(&mut written, 4..=5, |inventory| inventory.modification_time = Some(later_time));
+    continued.record.change_time = later_time;
+    for evidence in [written, create_partial_fork(&original, &continued)] {
+        assert_eq!(restore_primaries(evidence, 0), (FileOutcome::Outdated, vec![4, 6]));
+    }
+}
+
+fn restore_with_disks(evidence: FileEvidence, disks: RestoredDisks) -> FileOutcome {
+    let restorer = Restorer(evidence, disks, OnceLock::new());
+    MemoryView::default().apply_command(&restorer, &[]).unwrap();
+    restorer.2.into_inner().unwrap()
+}
+
+#[test]
+fn replicas_that_an_earlier_restore_has_not_continued_are_outdated_without_the_tier() {
+    for (last_restore_epoch, expected) in
+        [(Epoch(2), FileOutcome::Rebuilt), (Epoch(4), FileOutcome::Outdated)]
+    {
+        let evidence = create_evidence(&create_summary(1, false), &[(1, 3, [1, 2]), (2, 3, [1, 2])], false);
+        let tier_loss = TierLoss { last_hidden_copy: ArchiveCopyId(u64::MAX), ..TierLoss::default() };
+        let disks = RestoredDisks { last_restore_epoch, tier_loss, ..RestoredDisks::default() };
+        assert_eq!(restore_with_disks(evidence, disks), expected);
+    }
+}
+
+#[test]
+fn a_repeated_restore_with_all_disks_creates_the_objects_of_a_fill_that_was_starting() {
+    for (has_all_targets, expected) in [(true, FileOutcome::Rebuilt), (false, FileOutcome::Damaged)] {
+        let mut summary = create_branch_summary(1);
+        summary.record.add_pending_change(None, false);
+        summary.record.pending_changes[0].backing_length = Some(100);
+        let evidence = create_evidence(&summary, &[(1, 3, [1, 2]), (2, 3, [1, 2])], false);
+        let disks = RestoredDisks {
+            has_all_targets,
+            placeholder_target: PLACEHOLDER_TARGET,
+            ..RestoredDisks::default()
+        };
+        assert_eq!(restore_with_disks(evidence, disks), expected);
+    }
+}
+
+#[test]
+fn a_repeated_restore_applies_a_truncate_that_the_objects_of_the_first_have_missed() {
+    let mut backup =
+        FileRecord { size: COPY.size, ..FileRecord::new(&Striping::default(), Timestamp::default()) };
+    let source = SourceRecord::Archive(COPY.id);
+    backup.backing = Some(BackingRecord { source, length: COPY.size, stored_bytes: 0, migration: None });
+    backup.archive.stored = Some(StoredCopy { copy: COPY, is_dirty: true });
+    for (continued_size, selects_copy) in [(COPY.size, true), (200, false)] {
+        let mut summary = create_branch_summary(2);
+        (summary.record.size, summary.record.archive.stored) = (continued_size, backup.archive.stored);
+        let mut evidence = create_evidence(&summary, &[(1, 3, [1, 2]), (2, 3, [1, 2])], true);
+        let label = create_summary(1, false).record.build_copy_label(false);
+        evidence.copies[0].label = Some(CopyLabel { size: 30, valid_length: 30, ..label });
+        let branch = branches::select_branch(&backup, &evidence, &RestoredDisks::default()).unwrap();
+        let has_label = branch.evidence.decode_newest_label().unwrap().is_some();
+        assert_eq!((branch.has_diverged, has_label), (true, !selects_copy));
+    }
+}
+
+#[test]
+fn a_replica_that_was_never_a_member_proves_no_empty_file_without_the_tier() {
+    let mut evidence = create_evidence(&create_summary(1, true), &[(1, 3, [1, 2])], false);
+    change_inventories(&mut evidence, 1..=1, |inventory| inventory.write_set.clear());
+    let tier_loss = TierLoss { last_hidden_copy: ArchiveCopyId(u64::MAX), ..TierLoss::default() };
+    let disks = RestoredDisks { tier_loss, ..RestoredDisks::default() };
+    assert_eq!(restore_with_disks(evidence, disks), FileOutcome::Outdated);
 }
 
 #[test]

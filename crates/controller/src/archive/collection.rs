@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use stripefs_controller_state::command::Command;
-use stripefs_controller_state::record::archive::ArchiveCounters;
+use stripefs_controller_state::record::archive::{ArchiveCounters, list_stale_copies};
 use stripefs_controller_state::record::tables::{ARCHIVE_COPIES, LAST_RETAINED_COPY, RETIRED_COPIES};
 use stripefs_layout::{ArchiveCopyId, FileId};
 use stripefs_protocol::archive::{AccessTier, ListCopies, TierAction};
@@ -16,8 +16,6 @@ use crate::background::log_failure;
 
 /// A copy is deleted this long after it was seen retired, when the requests that were using it have ended.
 const DELETION_DELAY: Duration = Duration::from_secs(2);
-/// An outage of the tier must not keep unlinked files from freeing their space.
-const DIRTY_COPY_TIMEOUT: Duration = Duration::from_secs(2);
 const SEARCH_RETRY_DELAY: Duration = Duration::from_secs(30);
 const PAGE_SIZE: usize = 4096;
 const CONCURRENT_DELETION_COUNT: usize = 32;
@@ -42,18 +40,27 @@ pub async fn delete_retired_copies(controller: Arc<Controller>) {
     }
 }
 
-/// Deletes the dirty copies of `files`, which are about to be deleted. Once a file's replicas are gone, a metadata
-/// restore takes its copy for that of a release. The retirement of each copy repeats a deletion that has failed.
-pub(crate) async fn delete_dirty_copies(controller: &Controller, files: &[FileId]) {
-    let copies = files.iter().filter_map(|&file| {
-        let record = controller.load_file(file).ok()?;
-        let copy = record.archive.stored.filter(|stored| stored.is_dirty)?.copy.id;
-        // A later leader may keep the file for a reader, which needs its backing.
-        (record.get_backing_copy() != Some(copy)).then_some(copy)
-    });
-    let deletions: Vec<_> = copies.map(|copy| delete_copy(controller, copy)).collect();
-    let deletion = stream::iter(deletions).buffer_unordered(CONCURRENT_DELETION_COUNT).count();
-    _ = controller.runtime.run_with_timeout(DIRTY_COPY_TIMEOUT, deletion).await;
+impl Controller {
+    /// Returns whether the deletion of `file` must wait for [`Self::delete_stale_copies`]. A metadata restore takes
+    /// a copy without replicas for the content of a released file.
+    pub fn has_stale_copies(&self, file: FileId) -> bool {
+        !self.read_state(|view, _| list_stale_copies(view, file)).is_ok_and(|copies| copies.is_empty())
+    }
+
+    /// Returns those of `files` whose stale copies are all deleted. No session may hold one of `files`, because a dirty
+    /// copy can be its backing.
+    pub async fn delete_stale_copies(&self, files: &[FileId]) -> Vec<FileId> {
+        let delete_file_copies = |file| async move {
+            let copies = self.read_state(|view, _| list_stale_copies(view, file));
+            for copy in log_failure("list stale archive copies", copies)? {
+                delete_copy(self, copy).await?;
+            }
+            Some(file)
+        };
+        let deletions: Vec<_> = files.iter().copied().map(delete_file_copies).collect();
+        let results: Vec<_> = stream::iter(deletions).buffered(CONCURRENT_DELETION_COUNT).collect().await;
+        results.into_iter().flatten().collect()
+    }
 }
 
 async fn delete_copy(controller: &Controller, copy: ArchiveCopyId) -> Option<ArchiveCopyId> {

@@ -10,7 +10,6 @@ use stripefs_planning::object_sizes::ObjectSizes;
 use stripefs_planning::space::Reservations;
 
 use crate::Controller;
-use crate::archive::collection::delete_dirty_copies;
 
 /// Programs often close a file just after its unlink, so until then an open file is expected to be deleted too.
 const EXPECTED_CLOSE_DELAY: Duration = Duration::from_secs(2);
@@ -39,7 +38,6 @@ impl Controller {
 
     /// Must precede the deletion of `files`, which removes their records.
     pub async fn prepare_deletions(self: &Arc<Self>, files: &[FileId]) {
-        delete_dirty_copies(self, files).await;
         let measures_objects = self.cluster.read().pools.values().any(|pool| pool.space.is_nearly_full());
         join_all(files.iter().map(|&file| self.estimate_release(file, measures_objects))).await;
     }

@@ -1,8 +1,10 @@
 //! The leader's background tasks.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures::future::{join, join5, try_join_all};
+use parking_lot::Mutex;
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::MetadataError;
 
@@ -16,6 +18,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 /// A leader change delays the next sweep by at most this.
 const SWEEP_TIMER_STEP: Duration = Duration::from_secs(60);
+const TIER_RETRY_DELAY: Duration = Duration::from_secs(1);
 const ORPHAN_PAGE_SIZE: usize = 4096;
 const DELETION_BATCH_SIZE: usize = 256;
 
@@ -98,6 +101,41 @@ impl Leader {
 
     async fn delete_orphans(&self) {
         self.load_orphans().await;
+        // These files have their own loop, so that an outage of the tier delays no other deletion.
+        let tier_queue = Mutex::default();
+        join(self.delete_closed_orphans(&tier_queue), self.delete_orphans_with_stale_copies(&tier_queue))
+            .await;
+    }
+
+    async fn commit_orphan_deletion(&self, files: &[FileId]) {
+        if !files.is_empty() {
+            self.controller.prepare_deletions(files).await;
+            let commit_deletion = || self.commit_change::<()>(Change::DeleteOrphans(files.to_vec()));
+            self.retry_until_success("orphan deletion", commit_deletion).await;
+            self.with_sessions(|table| table.locks.end_deletion(files));
+            files.iter().for_each(|&file| self.controller.notify_file_changed(file));
+        }
+    }
+
+    async fn delete_orphans_with_stale_copies(&self, tier_queue: &Mutex<VecDeque<FileId>>) {
+        loop {
+            let files = Vec::from_iter((0..DELETION_BATCH_SIZE).map_while(|_| tier_queue.lock().pop_front()));
+            if files.is_empty() {
+                self.runtime.sleep(TICK_INTERVAL).await;
+                continue;
+            }
+            // Only the current leader knows that no session reads the backing of one of `files`.
+            self.retry_until_success("stale copy deletion", || self.confirm_term()).await;
+            let ready_files = self.controller.delete_stale_copies(&files).await;
+            self.commit_orphan_deletion(&ready_files).await;
+            tier_queue.lock().extend(files.iter().filter(|file| !ready_files.contains(file)));
+            if ready_files.is_empty() {
+                self.runtime.sleep(TIER_RETRY_DELAY).await;
+            }
+        }
+    }
+
+    async fn delete_closed_orphans(&self, tier_queue: &Mutex<VecDeque<FileId>>) {
         loop {
             self.end_retentions();
             let files: Vec<FileId> = self.with_sessions(|table| {
@@ -107,13 +145,10 @@ impl Leader {
                     Vec::new()
                 }
             });
-            if !files.is_empty() {
-                self.controller.prepare_deletions(&files).await;
-                let commit_deletion = || self.commit_change::<()>(Change::DeleteOrphans(files.clone()));
-                self.retry_until_success("orphan deletion", commit_deletion).await;
-                self.with_sessions(|table| table.locks.end_deletion());
-                files.iter().for_each(|&file| self.controller.notify_file_changed(file));
-            }
+            let (waiting_files, ready_files): (Vec<FileId>, Vec<FileId>) =
+                files.iter().partition(|&&file| self.controller.has_stale_copies(file));
+            tier_queue.lock().extend(waiting_files);
+            self.commit_orphan_deletion(&ready_files).await;
             if files.len() < DELETION_BATCH_SIZE {
                 self.runtime.sleep(TICK_INTERVAL).await;
             }

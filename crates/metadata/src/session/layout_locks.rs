@@ -249,9 +249,9 @@ impl LayoutLockIndex {
         files
     }
 
-    /// Must follow the commit of the deletion.
-    pub fn end_deletion(&mut self) {
-        self.deleted_orphans.clear();
+    /// Must follow the commit of the deletion of `files`.
+    pub fn end_deletion(&mut self, files: &[FileId]) {
+        files.iter().for_each(|file| _ = self.deleted_orphans.remove(file));
     }
 }
 

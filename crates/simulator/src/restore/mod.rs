@@ -11,8 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefs_archive::TierFaults;
-use stripefs_client::{Client, Error, WaitPolicy};
+use stripefs_client::{Client, Error, FileError, WaitPolicy};
 use stripefs_controller_state::record::tables::{FILES, PENDING_MANIFESTS, TIER};
+use stripefs_layout::FileId;
 use stripefs_metadata::restore::{AbsentServers, FileOutcome};
 use stripefs_protocol::backup::BackupId;
 use stripefs_protocol::metadata::ServerState;
@@ -196,7 +197,10 @@ impl Scenario {
         let outcomes = BTreeMap::from_iter(restored_files.iter().map(|(id, file)| (*id, file.outcome)));
         tracing::warn!(?outcomes, "restored");
         self.client = Arc::new(cluster.start_client(Host::Administrator, WaitPolicy::Forever));
-        // A restore may bring an unlinked file back, with any of its versions.
+        // A lost server can hide that a replica is stale: see `stale_replica_revives_unlinked_file`.
+        if loss.server_count == 0 {
+            self.check_unlinked_files(backup, &outcomes, loss).await?;
+        }
         self.files.retain(|file| !file.lock().is_unlinked);
         for file in &self.files {
             let model = file.lock().clone();
@@ -239,6 +243,38 @@ impl Scenario {
             self.files.iter().for_each(|file| self.start_writer(file));
         }
         Ok(lost_indexes)
+    }
+
+    /// A restore may bring an unlinked file back. Unless it lists the file, that has its last content, or has no
+    /// data as in `backup`.
+    async fn check_unlinked_files(
+        &self,
+        backup: &Backup,
+        outcomes: &BTreeMap<FileId, FileOutcome>,
+        loss: Loss,
+    ) -> Result<(), Violation> {
+        for mut model in self.files.iter().map(|file| file.lock().clone()) {
+            if model.is_unlinked
+                && model.has_copy_index
+                && outcomes.get(&model.id).copied().is_some_and(is_intact)
+            {
+                let record = FILES.get_row(&backup.state, &model.id).expect(READABLE_STATE);
+                let empty_record =
+                    record.filter(|record| record.objects.is_empty() && record.backing.is_none());
+                model.earlier_contents.extend(empty_record.map(|record| vec![0; record.size as usize]));
+                let description = format!("a read of the unlinked file {} after {loss:?}", model.id);
+                let read = read_file(&self.client, model.id);
+                let result = match self.cluster.require_progress(&description, PROGRESS_TIMEOUT, read).await?
+                {
+                    // The backup has the unlink.
+                    Err(Error::File(FileError::StaleHandle)) => Ok(()),
+                    Err(error) => Err(format!("{error:?}")),
+                    Ok(content) => model.check_content(&content),
+                };
+                result.map_err(|error| Violation::WrongRestore(format!("{description}: {error}")))?;
+            }
+        }
+        Ok(())
     }
 
     fn replace_machine(&mut self, index: usize, name: String) {

@@ -264,22 +264,33 @@ async fn a_release_is_refused_while_an_append_is_incomplete() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_dirty_copy_is_deleted_before_its_file_unless_the_tier_fails() {
-    for error_percent in [0, 100] {
+async fn a_file_with_a_stale_copy_is_deleted_only_after_that_copy() {
+    for stale_copy in ["dirty", "backing", "replaced"] {
         let fixture = Fixture::start().await;
+        let (client, tier) = (&fixture.client, &fixture.cluster.tier);
+        let file_exists = async |file| client.get_archive_state(file).await.is_ok();
         fixture.run_action(ArchiveAction::Archive).await.unwrap();
-        fixture.file.write_at(0, create_data(2, 1)).await.unwrap();
-        fixture.file.close().await.unwrap();
-        fixture.cluster.tier.set_faults(TierFaults { error_percent, ..TierFaults::default() });
-        fixture.client.unlink_file(ROOT, FileId::ROOT, b"file").await.unwrap();
-        let unlink_time = Instant::now();
-        while fixture.client.get_archive_state(fixture.file.get_id()).await.is_ok() {
-            assert!(unlink_time.elapsed() < Duration::from_secs(3), "the file is not deleted");
-            sleep(Duration::from_millis(10)).await;
+        if stale_copy == "backing" {
+            fixture.run_action(ArchiveAction::Release).await.unwrap();
+            tier.set_faults(TierFaults { max_delay: Duration::from_secs(1), ..TierFaults::default() });
         }
-        assert_eq!(fixture.list_objects().is_empty(), error_percent == 0);
-        fixture.cluster.tier.set_faults(TierFaults::default());
-        wait_until("the copy is deleted", async || fixture.list_objects().is_empty()).await;
+        fixture.file.write_at(0, create_data(2, 1)).await.unwrap();
+        if stale_copy == "replaced" {
+            fixture.run_action(ArchiveAction::Archive).await.unwrap();
+        }
+        tier.set_faults(TierFaults { error_percent: 100, ..TierFaults::default() });
+        let is_restoring = matches!(fixture.get_residency().await, Residency::Restoring { .. });
+        assert_eq!(is_restoring, stale_copy == "backing");
+        fixture.file.close().await.unwrap();
+        client.unlink_file(ROOT, FileId::ROOT, b"file").await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        assert!(file_exists(fixture.file.get_id()).await, "the file with a {stale_copy} copy is deleted");
+
+        tier.set_faults(TierFaults::default());
+        wait_until("the file is deleted", async || !file_exists(fixture.file.get_id()).await).await;
+        let manifest_count = fixture.list_objects().iter().filter(|key| key.ends_with("/manifest")).count();
+        assert!(manifest_count <= usize::from(stale_copy == "replaced"), "the {stale_copy} copy remains");
+        wait_until("all copies are deleted", async || fixture.list_objects().is_empty()).await;
     }
 }
 
