@@ -292,7 +292,6 @@ impl File {
             check_range(offset, length as u64)?;
             let write =
                 handle.file.write_through_blocks((offset, data), handle.lock_epoch, &handle.own_blocks);
-            let write = handle.file.run_ordered_write(handle.number, offset..offset + length as u64, write);
             self.record_write(handle.run_change(write).await).inspect(|()| self.account.record_write(length))
         })
         .await

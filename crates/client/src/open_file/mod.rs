@@ -16,7 +16,6 @@ mod lease_holder;
 mod leased_references;
 mod locks;
 mod mutate;
-mod ordered_write;
 mod overflow;
 mod own_blocks;
 mod publish;
