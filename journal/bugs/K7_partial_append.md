@@ -2,25 +2,39 @@
 
 **Found by.** The project's own documents had it as a limit.
 
-**Symptom.** A read or `stat` ended at the unit's end, in the middle of the record. If the appender dies, the rest appears only with the next append or restripe.
+**Symptom.** A read or `stat` ended at the unit's end, in the middle of the record. If the appender died, the rest appeared only with the next append or restripe.
 
 **Cause.** One object stores the whole record, but its overflow counts only once a client has copied it to the objects that own it.
 
-**Fix.** For a healthy appender. A size query that finds an uncopied overflow waits for the copy, and returns that record's end, so further appends cannot starve it. A read that finds nothing at a unit's start is repeated if the size has passed it, or if the previous piece may have been read later. The leader leaves such sizes to the clients.
+**Fix.** A size query that finds an uncopied overflow waits for the copy, and returns that record's end, so further appends cannot starve it. A read that finds nothing at a unit's start is repeated if the size has passed it, or if the previous piece may have been read later. The leader leaves such sizes to the clients.
 
-The wait ends after 1 s, so the record of a stalled or dead appender is still partial. A concurrent write past the record also shows its uncopied part as a hole. These designs for the rest were worked through and not built:
+That wait first ended after 1 s, so the record of a stalled or dead appender stayed partial. Now it has no limit, and after 1 s the reader sends `CompleteAppend`: the leader copies the overflow as the next appender would.
+The leader also cancels a seal that would end within a record, since readers take a sealed size for exact. Both need cluster version 5, and a file that version 4 has sealed within a record stays so until its next write or seal.
+
+The leader's copy had been rejected on paper, because it needs a metadata majority and a writable object. That reasoning assumed that the reader then returns the partial size. It waits instead. These designs were not built:
 
 | Design | Why it fails |
 |---|---|
-| Readers wait without a limit | One dead mount would hang `stat` until the next append. |
+| Readers wait, and nobody copies | One dead mount would hang `stat` until the next append. |
 | Readers take the overflow from its origin | A positional write at the size that they report ends the copy. Bytes that a reader has seen would turn into zeros. |
 | Readers copy the overflow | They have no capability to write. |
-| The leader copies it for them | It cannot write without a majority or a spare failure domain, while reads must continue. A program may then write at the partial size, and a later `stat` would put the rest of the dead record behind that write. |
 | The first part stays hidden until the copy has ended | The copy raises other objects' sizes, which makes the hidden part a visible hole. |
 
-**Test.** `reads_and_sizes_end_with_a_whole_record` in `crates/system-tests/tests/system/append.rs`. The case `stalled_append_is_visible_in_part` shows the rest.
+**Test.** `reads_and_sizes_end_with_a_whole_record`, `a_reader_sees_a_stalled_append_wholly`, `the_seal_after_a_dead_appender_has_its_whole_record` and
+`a_reader_without_the_leader_gets_no_size_within_a_stalled_append` in `crates/system-tests/tests/system/append.rs`.
 
-**Cost.** `stat` and a read at the end of the file wait for a running append across a unit's end. After a dead appender, each client's first such call takes 1 s until the file is sealed.
+**Cost.** `stat` and a read at the end of the file wait for a running append across a unit's end, and the first one after a dead appender takes 1 s. They wait longer while the leader cannot copy.
+An `archive` that meets such a record fails once, as it does beside any write.
+
+## Open: a write past the record
+
+A write or an extension past the record raises the size over the uncopied part, which then reads as a hole. If the appender dies, the hole stays.
+Neither that writer's object nor the hole's knows of the record. A program that takes its offset from the size is not affected, since that query waits for the copy.
+`a_write_past_a_stalled_append_leaves_no_hole_in_it` shows it. The script of the attempt below no longer does, probably because its wait for the first byte now outlasts the copy.
+
+**Attempt.** In commit ATTEMPT, `STRIPEFS_WRITE_ORDER=complete-append` makes each write past the size that its client knows first query all objects, and copy any overflow.
+A mount that wrote past the record of a cut-off appender then read all 786,432 bytes, instead of 589,823. But nearly every write of a checkpoint extends the file: `drain-small` fell from 255, 299 and 317 MiB/s to 186, 219 and 184
+([set-up](K8_calls_interleave.md#attempt-for-one-request)). By the source, an append that is stored between the query and the write still gets the hole. It was reverted.
 
 **Evidence from the source of Linux 7.3-rc7.** A buffered write on ext4 is visible in part too. `generic_perform_write` copies one folio at a time, `ext4_da_do_write_end` (`fs/ext4/inode.c`) raises `i_size` after each,
 and neither `read` nor `stat` takes the inode lock. There the state lasts only while the writer stalls, as in a page fault.

@@ -69,6 +69,7 @@ pub struct Controller {
     pub(crate) cluster: RwLock<ClusterMap>,
     /// One for each file that has a reconciler.
     pub(crate) mailboxes: Mutex<BTreeMap<FileId, Arc<Mailbox>>>,
+    pub(crate) append_completions: Mutex<BTreeMap<FileId, crate::requests::appends::AppendCompletion>>,
     /// Each file's part of `ClusterMap::reservations`. Lock it after the cluster map.
     pub(crate) unlinked_files: Mutex<BTreeMap<FileId, crate::requests::unlinked_files::UnlinkedFile>>,
     pub(crate) file_reservations: Mutex<BTreeMap<FileId, Reservations>>,
@@ -138,6 +139,7 @@ impl Controller {
                     .with_defect(options.space_defect),
             ),
             mailboxes: Mutex::default(),
+            append_completions: Mutex::default(),
             unlinked_files: Mutex::default(),
             file_reservations: Mutex::default(),
             file_busy_targets: Mutex::default(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stripefs_controller_state::command::file::{FileChange, ObjectTotals};
 use stripefs_controller_state::command::shard::ShardChange;
+use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState, SyncReason};
 use stripefs_layout::{BootTime, Generation};
 use stripefs_planning::allocation;
@@ -162,6 +163,41 @@ impl Reconciler {
         if finishes_seal || generation > record.confirmed_generation {
             step.changes.push(FileChange::ConfirmGeneration { generation, totals });
         }
+    }
+
+    /// Keeps `step` from sealing the file within an append, since readers take a sealed size for exact. Returns whether
+    /// the file stays unsealed, so that the overflow can be copied.
+    pub(super) fn cancel_partial_seal(&self, step: &mut Step) -> bool {
+        let record = step.record;
+        let ends_seal = |change: &FileChange| matches!(change, FileChange::ConfirmGeneration { generation, .. } if *generation == record.generation);
+        let keeps_seal = |change: &FileChange| {
+            !matches!(
+                change,
+                FileChange::PrepareWrite { .. } | FileChange::Backing(BackingChange::Restripe(_))
+            )
+        };
+        if !step.is_version_current
+            || record.seal_state != SealState::Sealing
+            || !step.changes.iter().any(ends_seal)
+            || !step.changes.iter().all(keeps_seal)
+        {
+            return false;
+        }
+        let statuses = record
+            .list_current_objects()
+            .filter_map(|object| self.objects[&object.id].configure.status.as_ref());
+        let (size, append_end) = statuses.fold((record.size, 0), |(size, append_end), (_, status)| {
+            (size.max(status.attributes.size), status.attributes.append_end.max(append_end))
+        });
+        if append_end <= size {
+            return false;
+        } else if self.restripe.is_sealing() {
+            // Its swap completes the append.
+            step.changes.retain(|change| !ends_seal(change));
+            return false;
+        }
+        step.changes.push(FileChange::PrepareWrite { components: Vec::new(), uses_draining_servers: false });
+        true
     }
 
     /// Seals the file again once its primaries can count its data, and returns whether it does.

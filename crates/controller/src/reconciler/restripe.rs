@@ -42,6 +42,12 @@ pub struct RestripeState {
     pub headroom_use: HeadroomUse,
 }
 
+impl RestripeState {
+    pub fn is_sealing(&self) -> bool {
+        self.seal.is_some()
+    }
+}
+
 /// Returns the file's size, and the longest range by which the appends to an object exceed it.
 fn measure_sealed_file(
     record: &FileRecord,

@@ -189,10 +189,14 @@ impl ReconcilerTask {
             is_unsettled: false,
         };
         reconciler.plan_step(&mut step);
+        let has_partial_append = reconciler.cancel_partial_seal(&mut step);
         let Step { mut changes, actions, mut wake_time, is_unsettled, .. } = step;
         let busy_revision = cluster.busy_targets.revision;
         drop(cluster);
 
+        if has_partial_append {
+            controller.start_append_completion(file);
+        }
         self.perform_actions(actions, now);
         self.update_busy_targets(&record, has_writers, busy_revision, &mut changes);
         if !self.reconciler.update_reservations(&controller, &self.mailbox, &record, &mut changes) {

@@ -1,6 +1,7 @@
 //! The methods that answer requests. A read is linearizable if its caller has confirmed the leadership first.
 
 mod administration;
+pub(crate) mod appends;
 mod codewords;
 mod consistency;
 mod copy_count;

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use stripefs_layout::{FileId, Generation, Timestamp};
-use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{FileError, FileTotals, GetLayout, LayoutGrant, MetadataError, Route};
 use stripefs_protocol::storage::{ObjectAccess, StatObject, StatResponse};
+use stripefs_protocol::{AccessMode, Capability};
 use stripefs_rpc::Lane;
 
 use super::layout::MAX_WAIT;
@@ -15,21 +15,26 @@ use crate::Controller;
 
 const STAT_TIMEOUT: Duration = Duration::from_millis(400);
 
-fn create_request(file: FileId) -> GetLayout {
+pub(super) fn create_request(file: FileId) -> GetLayout {
     GetLayout { session: None, file, mode: AccessMode::Read, write_range: None, failures: Vec::new() }
+}
+
+pub(super) fn create_access(&Route { epoch, primary, .. }: &Route, capability: Capability) -> ObjectAccess {
+    ObjectAccess { target: primary.target, replica: primary.replica, epoch, capability }
+}
+
+pub(super) fn list_current_routes(grant: &LayoutGrant) -> impl Iterator<Item = &Route> {
+    // IDs ascend, so the layout's objects are newer than those that they replaced.
+    let first_object = grant.layout.list_objects().min();
+    grant.routes.iter().filter(move |route| first_object.is_some_and(|first| route.object >= first))
 }
 
 impl Controller {
     /// Omits lost objects. Returns `None` if another object fails.
-    async fn collect_stats(&self, grant: &LayoutGrant) -> Option<Vec<StatResponse>> {
-        let capability = grant.capability;
-        // IDs ascend, so the layout's objects are newer than those that they replaced.
-        let first_object = grant.layout.list_objects().min();
-        let is_queried =
-            |route: &&Route| !route.is_lost && first_object.is_some_and(|first| route.object >= first);
-        let calls = grant.routes.iter().filter(is_queried).map(|&Route { epoch, primary, .. }| {
-            let access = ObjectAccess { target: primary.target, replica: primary.replica, epoch, capability };
-            self.call_storage(primary.address, Lane::Control, StatObject { access })
+    pub(super) async fn collect_stats(&self, grant: &LayoutGrant) -> Option<Vec<StatResponse>> {
+        let calls = list_current_routes(grant).filter(|route| !route.is_lost).map(|route| {
+            let access = create_access(route, grant.capability);
+            self.call_storage(route.primary.address, Lane::Control, StatObject { access })
         });
         try_join_all(Vec::from_iter(calls)).await.ok()
     }

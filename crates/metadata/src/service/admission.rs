@@ -95,6 +95,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | LayoutRequest::FindFreedWrite(_)
             | LayoutRequest::ListFreedErasures(_)
             | LayoutRequest::ResetTimes(_)
+            | LayoutRequest::CompleteAppend(_)
             | LayoutRequest::GetArchiveState(_),
         )
         | MetadataRequest::Lease(LeaseRequest::RenewLeases(_) | LeaseRequest::RequestSeal(_))

@@ -314,6 +314,9 @@ impl Leader {
             LayoutRequest::ResetTimes(request) => {
                 encode_response::<ResetTimes>(Box::pin(self.reset_times(request)).await?)
             }
+            LayoutRequest::CompleteAppend(CompleteAppend { file }) => {
+                encode_response::<CompleteAppend>(self.controller.complete_append(file).await?)
+            }
             LayoutRequest::SetStriping(request) => {
                 let file = request.file;
                 self.commit_change::<()>(Change::SetStriping(request)).await?;

@@ -25,7 +25,22 @@ define_requests! {
         FindFreedWrite => FreedWrite,
         ListFreedErasures => FreedErasures,
         ResetTimes => Option<super::Attributes>,
+        CompleteAppend => Option<LostOverflow>,
     }
+}
+
+/// Makes the leader copy the uncopied overflow at the end of an unsealed file. It needs no permit, because it only
+/// finishes an append that is already stored.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CompleteAppend {
+    pub file: FileId,
+}
+
+/// Bytes of an overflow of which no replica of `object` has an intact copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostOverflow {
+    pub object: ObjectId,
+    pub range: Range<u64>,
 }
 
 /// Reports that a file's change time is in the future, where it hides later changes. The leader resets the times of an

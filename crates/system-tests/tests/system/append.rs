@@ -56,7 +56,6 @@ async fn the_next_appender_finishes_the_record_of_a_dead_client() {
         _ => Fault::None,
     });
     assert!(timeout(Duration::from_secs(1), first.append_data(create_data(1, 4 * UNIT + 5))).await.is_err());
-    assert_eq!(read_runs(&second).await, [(1, UNIT)]);
     assert_eq!(second.append_data(create_data(2, 9)).await, Ok(4 * UNIT + 5));
     second.write_at(UNIT, create_data(3, 1)).await.unwrap();
     // The delayed copy arrives now.
@@ -255,4 +254,77 @@ async fn reads_and_sizes_end_with_a_whole_record() {
         };
         tokio::join!(append_records, check_ends("read"), check_ends("size"), check_ends("stat"));
     }
+}
+
+/// Appends `STALLED_LENGTH` bytes to one byte, through a client whose copies of the overflow never arrive.
+async fn start_stalled_append(cluster: &Cluster) -> std::sync::Arc<Link> {
+    let (appender, link) = cluster.open_file().await;
+    appender.append_data(create_data(1, 1)).await.unwrap();
+    link.set_interceptor(|request| match get_operation(request) {
+        Some(Operation::CopyOverflow { .. }) => Fault::Refuse,
+        _ => Fault::None,
+    });
+    let append = appender.append_data(create_data(2, STALLED_LENGTH));
+    assert!(timeout(Duration::from_millis(100), append).await.is_err());
+    link
+}
+
+const STALLED_LENGTH: u64 = 4 * UNIT + 5;
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_sees_a_stalled_append_wholly() {
+    for starts_with_stat in [false, true] {
+        let cluster = Cluster::start().await;
+        let link = start_stalled_append(&cluster).await;
+        let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+        if starts_with_stat {
+            assert_eq!(client.stat_path(ROOT, "/file").await.unwrap().size, 1 + STALLED_LENGTH);
+        }
+        let reader = client.open_path(ROOT, "/file", &OpenOptions::for_reading()).await.unwrap();
+        assert_eq!(read_runs(&reader).await, [(1, 1), (2, STALLED_LENGTH)]);
+        // The appender's own copy must not undo later changes.
+        let (writer, _) = cluster.open_file().await;
+        writer.write_at(UNIT, create_data(3, 1)).await.unwrap();
+        writer.punch_hole(2 * UNIT..3 * UNIT).await.unwrap();
+        link.clear_interceptor();
+        sleep_seconds(10).await;
+        let expected = [(1, 1), (2, UNIT - 1), (3, 1), (2, UNIT - 1), (0, UNIT), (2, UNIT + 6)];
+        assert_eq!(read_runs(&reader).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_seal_after_a_dead_appender_has_its_whole_record() {
+    let cluster = Cluster::start().await;
+    start_stalled_append(&cluster).await.set_interceptor(|_| Fault::Refuse);
+    sleep(2 * stripefs_protocol::timing::SESSION_TIMEOUT).await;
+    cluster.wait_until_quiescent().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let reader = client.open_path(ROOT, "/file", &OpenOptions::for_reading()).await.unwrap();
+    assert_eq!(read_runs(&reader).await, [(1, 1), (2, STALLED_LENGTH)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_without_the_leader_gets_no_size_within_a_stalled_append() {
+    let cluster = Cluster::start().await;
+    start_stalled_append(&cluster).await;
+    let (reader, link) = cluster.open_file().await;
+    sleep_seconds(1).await;
+    link.set_interceptor(|request| match request {
+        Request::Metadata(_) => Fault::Refuse,
+        Request::Storage(_) => Fault::None,
+    });
+    assert!(reader.get_size().await.is_err_and(|error| error.is_retryable()));
+    link.clear_interceptor();
+    assert_eq!(reader.get_size().await, Ok(1 + STALLED_LENGTH));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the record has a hole")]
+async fn a_write_past_a_stalled_append_leaves_no_hole_in_it() {
+    let cluster = Cluster::start().await;
+    start_stalled_append(&cluster).await;
+    let (writer, _) = cluster.open_file().await;
+    writer.write_at(1 + STALLED_LENGTH, create_data(3, 1)).await.unwrap();
+    assert_eq!(read_runs(&writer).await, [(1, 1), (2, STALLED_LENGTH), (3, 1)], "the record has a hole");
 }

@@ -239,9 +239,10 @@ async fn a_silent_tier_is_a_retryable_error_and_a_missing_object_is_a_final_one(
     assert_eq!(read_runs(&fixture.file).await, [(2, UNIT), (1, SIZE - UNIT)]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_release_is_refused_while_an_append_is_incomplete() {
-    let fixture = Fixture::start().await;
+/// Runs `actions` while the overflow of an append is not copied.
+async fn interrupt_append(starts_unfinalized: bool, actions: impl AsyncFnOnce(&Fixture)) {
+    let options = stripefs_metadata::MetadataOptions { starts_unfinalized, ..Default::default() };
+    let fixture = Fixture::create_file(Cluster::start_with(options, |_, _| {}).await).await;
     fixture.file.set_size(SIZE - 10).await.unwrap();
     let (appender, link) = fixture.cluster.open_file().await;
     link.set_interceptor(|request| match request {
@@ -251,16 +252,34 @@ async fn a_release_is_refused_while_an_append_is_incomplete() {
         })) => Fault::Delay(Duration::from_secs(3)),
         _ => Fault::None,
     });
-    let release = async {
+    let actions = async {
         sleep_seconds(1).await;
         link.clear_interceptor();
-        fixture.run_action(ArchiveAction::Archive).await.unwrap();
-        fixture.run_action(ArchiveAction::Release).await
+        actions(&fixture).await;
     };
-    let (offset, release) = tokio::join!(appender.append_data(create_data(2, 30)), release);
-    assert!(release.unwrap_err().contains("append"));
-    assert_eq!(offset, Ok(SIZE - 10));
+    assert_eq!(tokio::join!(appender.append_data(create_data(2, 30)), actions).0, Ok(SIZE - 10));
     assert_eq!(read_runs(&fixture.file).await, [(1, SIZE - 10), (2, 30)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_is_refused_while_an_append_is_incomplete() {
+    interrupt_append(true, async |fixture| {
+        fixture.run_action(ArchiveAction::Archive).await.unwrap();
+        assert!(fixture.run_action(ArchiveAction::Release).await.unwrap_err().contains("append"));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_copy_never_ends_within_an_append() {
+    interrupt_append(false, async |fixture| {
+        assert!(fixture.run_action(ArchiveAction::Archive).await.unwrap_err().contains("written"));
+        sleep(Duration::from_millis(100)).await;
+        fixture.run_action(ArchiveAction::Archive).await.unwrap();
+        fixture.run_action(ArchiveAction::Release).await.unwrap();
+        assert_eq!(read_runs(&fixture.file).await, [(1, SIZE - 10), (2, 30)]);
+    })
+    .await;
 }
 
 #[tokio::test(start_paused = true)]

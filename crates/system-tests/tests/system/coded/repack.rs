@@ -137,7 +137,12 @@ async fn an_old_file_is_repacked_once_unless_its_user_chose_whole_copies() {
 
 #[tokio::test(start_paused = true)]
 async fn a_repack_that_completes_an_append_recalls_the_cached_size() {
-    let (mut setup, _) = CodedFile::start_written(Coding::Automatic, configure_repacks).await;
+    // From cluster version 5, no reader gets the size before the completion.
+    let configure = |options: &mut MetadataOptions| {
+        configure_repacks(options);
+        options.starts_unfinalized = true;
+    };
+    let (mut setup, _) = CodedFile::start_written(Coding::Automatic, configure).await;
     setup.file.set_size(0).await.unwrap();
     for _ in 0..UNIT_COUNT {
         setup.file.append_data(create_data(1, UNIT)).await.unwrap();
