@@ -32,7 +32,7 @@ A write or an extension past the record raises the size over the uncopied part, 
 Neither that writer's object nor the hole's knows of the record. A program that takes its offset from the size is not affected, since that query waits for the copy.
 `a_write_past_a_stalled_append_leaves_no_hole_in_it` shows it. The script of the attempt below no longer does, probably because its wait for the first byte now outlasts the copy.
 
-**Attempt.** In commit ATTEMPT, `STRIPEFS_WRITE_ORDER=complete-append` makes each write past the size that its client knows first query all objects, and copy any overflow.
+**Attempt.** In commit a72cc364, `STRIPEFS_WRITE_ORDER=complete-append` makes each write past the size that its client knows first query all objects, and copy any overflow.
 A mount that wrote past the record of a cut-off appender then read all 786,432 bytes, instead of 589,823. But nearly every write of a checkpoint extends the file: `drain-small` fell from 255, 299 and 317 MiB/s to 186, 219 and 184
 ([set-up](K8_calls_interleave.md#attempt-for-one-request)). By the source, an append that is stored between the query and the write still gets the hole. It was reverted.
 

@@ -17,7 +17,7 @@ That rules out atomicity for a call of several requests. It proves nothing about
 
 ## Attempt for one request
 
-In commit ATTEMPT, a write takes an exclusive range lock at the metadata leader, and releases it in the background. With `STRIPEFS_WRITE_ORDER=lock-spanning` only the requests
+In commit a72cc364, a write takes an exclusive range lock at the metadata leader, and releases it in the background. With `STRIPEFS_WRITE_ORDER=lock-spanning` only the requests
 that span units do, which are 1.1% of the 47,008-byte records in units of 4 MiB. With `lock-all` every write does.
 
 | | No lock | `lock-spanning` | `lock-all` |
