@@ -40,20 +40,34 @@ Only the last was built.
 In `crates/system-tests/tests/system/clock_steps.rs`, these failed without the clock: `another_clients_write_to_another_object_after_a_small_step_changes_the_time`,
 `a_chmod_just_after_a_small_step_advances_the_change_time`, `times_advance_after_a_change_to_a_leader_whose_clock_is_behind` and `a_write_before_the_first_renewal_advances_the_time`.
 
-## Cost and limits
+## Restarts and steps forward
+
+The first version left four cases. An independent tester (a model) saw the first two, and the others followed from the source. Each test failed before its fix.
+
+| Case | Fix | Test |
+|---|---|---|
+| A restarted leader knew only a record of unknown age. Times went back by 2 s and 4.9 s. | Clients report their estimate to a new leader, whose grace period already waits for them. Each change and each end of a session advances the record, for clients that have left. | `times_advance_after_a_restart_of_a_leader_whose_clock_is_behind`, `a_restarted_leader_continues_after_*` |
+| In three of five steps forward by an hour, a write just afterwards kept the change time. | The leader answers all renewals at once, and changes wait for the acknowledgements. | `a_write_just_after_a_step_forward_advances_the_change_time` |
+| A new worker used its wall clock until its first renewal. | The wait for that renewal starts at the first write with a grant. If it times out, the write follows the grant's change time. | `a_new_workers_write_before_its_first_renewal_advances_the_time` |
+| An object was unreachable from a step back until the clock had caught up, so its time no longer looked wrong. | The reset compares with the time of the step, which the record keeps for the next leader. | `a_write_changes_the_times_if_the_leader_reaches_no_object_until_the_clock_has_caught_up` |
+
+A committed upper bound of the clock was considered and not built. Clients continue to write in a metadata outage, so they pass any bound, or else their times stand still.
+With a correct wall clock, a reserve of 10 s would also put times into the future for half an hour.
+
+## Cost
 
 One log entry every 10 s, a read of one row four times a second on each replica, and a read of the inode for each grant of a write.
+Each change by a client reads and writes the record's row. That cost was not measured.
 
-By the source, times of different clients can still be out of order:
+## What no clock can order
 
-- by the latency of the leader's replies, and for a second after a step forward;
-- by up to 0.25 s after an election, or by the skew if the new leader has restarted since the last record or the upgrade is not finalized;
-- while a mount's new worker has had no renewal, and uses its wall clock.
+Two events on different machines can be ordered only by synchronized clocks or by a message between them. Writes continue without the leader, and a `chmod` continues
+without the storage servers and without a silent mount. So there are executions without such a message:
 
-A write also stays hidden if one of the file's objects is unreachable from a step back until the clock has caught up.
+- A mount and the object's servers are cut off from the leader. They see the same with and without a step forward, and so assign the same time. After a step, the
+  leader's `chmod` is later than that time. Only a leader that never steps forward avoids this, and it would keep a wrong year forever.
+- A restarted leader hears from no mount. It sees the same after an outage of 1 s with a correct clock, and after one of 10 s with a clock that is 9 s behind. In the
+  second case, a mount may have written with a time that is 9 s later.
 
-That tester also restarted all replicas with wall clocks that were 8 s behind. Times went back by 2 s, the age of the record, and some writes kept the change time. In a rolling restart,
-a replica that was 5 s behind led just after its start, and times went back by 4.9 s (`times_advance_after_a_restart_of_a_leader_whose_clock_is_behind`). Adding the 10 s of that interval after each restart
-was not built: with a correct clock, it would put times into the future for half an hour.
-
-In three of five steps forward by an hour, the tester saw a write just afterwards keep the change time. Its mount had not yet had a renewal. No fix was built.
+The leader could narrow both cases through storage servers that it does reach. That was not built.
+Before the finalization, neither the record nor the report may be sent. Times of different clients also differ from their order by the latency of the leader's replies.
