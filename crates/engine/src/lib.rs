@@ -2,6 +2,7 @@
 
 mod assembly;
 mod disk;
+mod disk_costs;
 mod error;
 mod extent_map;
 #[cfg(any(test, feature = "testing"))]
@@ -13,6 +14,7 @@ mod store;
 mod stored_content;
 
 pub use disk::{DiskOptions, DiskStore, OpenError};
+pub use disk_costs::DiskCosts;
 pub use error::StoreError;
 #[cfg(any(test, feature = "testing"))]
 pub use memory::MemoryStore;

@@ -14,7 +14,7 @@ use stripefs_protocol::storage::StoredReplica;
 use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::{Record, ReplicaState};
 
-use crate::{OverwrittenCodeword, ScrubMark, ShardChange, ShardInfo, StoreError, StoredFragment};
+use crate::{DiskCosts, OverwrittenCodeword, ScrubMark, ShardChange, ShardInfo, StoreError, StoredFragment};
 
 #[derive(Clone, Debug)]
 pub enum Change {
@@ -234,6 +234,10 @@ pub trait Store: Send + Sync + 'static {
     /// as fast. Reads the disk.
     fn find_band_length(&self, _replica: ReplicaId, _offset: u64) -> Option<u64> {
         None
+    }
+
+    fn get_disk_costs(&self) -> DiskCosts {
+        DiskCosts::default()
     }
 
     fn get_label(&self) -> DiskLabel;

@@ -88,6 +88,12 @@ impl CreditPool {
         now.0 < self.application_activity_end.load(Ordering::Relaxed)
     }
 
+    /// The window adapts to the new values with the next completions.
+    pub fn set_window_limits(&self, max_size: u64, target_latency: Duration) {
+        let window = &mut self.state.lock().account.window;
+        (window.max_size, window.target_latency) = (max_size.max(window.min_size), target_latency);
+    }
+
     /// Returns how many bytes `class` may have in flight, if the window is at most `max_bytes`.
     pub fn get_share(&self, class: Class, max_bytes: u64) -> u64 {
         let size = self.state.lock().account.window.size.min(max_bytes);

@@ -72,6 +72,7 @@ pub(crate) async fn send_heartbeats(
     let mut meter = NodeMeter::new(get_progress());
     loop {
         let (start_time, interval) = (node.runtime.get_boot_time(), node.runtime.sleep(HEARTBEAT_INTERVAL));
+        targets.iter().for_each(|target| target.adapt_write_window());
         let create_heartbeat = |target: &Arc<Target>| TargetHeartbeat {
             target: target.id,
             durable_counter: target.store.get_identity().durable_counter,

@@ -31,8 +31,8 @@ use super::space::account::SpaceAccount;
 use super::space::reclamation::{ReadEpoch, Reclamation};
 use super::superblock::Superblock;
 use super::{DiskOptions, OpenError};
-use crate::StoreError;
 use crate::overwrites::OverwriteLog;
+use crate::{DiskCosts, StoreError};
 
 const MIN_SEGMENT_BYTES: u64 = 64 << 10;
 const MAX_SEGMENT_BYTES: u64 = 64 << 20;
@@ -77,6 +77,7 @@ pub(super) struct Engine {
     pub superblock: Superblock,
     pub nonce: u64,
     pub limits: Limits,
+    pub disk_costs: Mutex<DiskCosts>,
     pub pipeline: Pipeline,
     pub erasures: ErasureQueue,
     pub pool: SegmentPool,
@@ -153,6 +154,7 @@ impl Engine {
 
                 saturated_flush_bytes: allows_direct_writes.then_some(SATURATED_FLUSH_BYTES),
             },
+            disk_costs: Mutex::default(),
             pipeline: Pipeline::new(LogWriter::new(nonce, checkpoint.counter)),
             pool: SegmentPool::new(directory.clone(), checkpoint.position.segment),
             erasures: ErasureQueue::default(),

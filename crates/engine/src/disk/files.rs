@@ -3,6 +3,7 @@
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -13,6 +14,7 @@ use rustix::io::{Errno, ReadWriteFlags, retry_on_intr};
 
 use super::OpenError;
 use super::direct_reader::DirectReader;
+use super::huge_page::{HUGE_PAGE_BYTES, HugePage};
 use super::log::batch::BATCH_ALIGNMENT;
 
 /// The kernel cuts a longer prefetch at the size of the device's largest request.
@@ -42,6 +44,14 @@ pub(super) trait File: Send + Sync {
 
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write_slices(offset, &mut [IoSlice::new(bytes)])
+    }
+
+    /// For optional writes: it fails on a full file system, where other writes wait.
+    fn write_zeros(&self, range: Range<u64>) -> io::Result<()> {
+        let page = HugePage::map_memory()?;
+        let get_slice = |start| IoSlice::new(&page[..HUGE_PAGE_BYTES.min((range.end - start) as usize)]);
+        let mut slices: Vec<_> = range.clone().step_by(HUGE_PAGE_BYTES).map(get_slice).collect();
+        self.write_slices(range.start, &mut slices)
     }
 }
 

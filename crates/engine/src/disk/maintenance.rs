@@ -70,7 +70,10 @@ impl WatermarkFlusher {
         let counter = engine.get_durable_counter();
         if counter != self.observed_counter {
             (self.observed_counter, self.observation_time) = (counter, Instant::now());
-        } else if counter != self.flushed_counter && self.observation_time.elapsed() >= TICK_INTERVAL {
+        } else if counter != self.flushed_counter
+            && self.observation_time.elapsed() >= TICK_INTERVAL
+            && !engine.pipeline.is_flushing()
+        {
             engine.watermark.flush_data()?;
             self.flushed_counter = counter;
         }
@@ -132,7 +135,10 @@ impl Engine {
 
     pub fn run_reclamation(&self) {
         let (mut read_time, mut probe_time) = (None, Instant::now());
+        let mut is_calibrated = false;
         while self.reclamation_signal.wait_for_tick() {
+            // After an error the disk counts as fast. The log reports any error that persists.
+            is_calibrated = is_calibrated || self.calibrate_disk().unwrap_or(true);
             if self.is_reclamation_deferred.load(Ordering::Acquire) {
                 continue;
             }

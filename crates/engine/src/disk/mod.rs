@@ -1,5 +1,6 @@
 //! A [`Store`] on a directory. docs/internals/storage-format.md describes the files.
 
+mod calibration;
 mod damage;
 mod direct_reader;
 mod engine;
@@ -51,8 +52,8 @@ use crate::assembly::{
 };
 use crate::stored_content::convert_record;
 use crate::{
-    Change, Completion, DamagedRanges, MappedRange, OverwrittenCodeword, ReadOutput, ReplicaInfo, ScrubMark,
-    ShardInfo, Store, StoreError, StoredFragment,
+    Change, Completion, DamagedRanges, DiskCosts, MappedRange, OverwrittenCodeword, ReadOutput, ReplicaInfo,
+    ScrubMark, ShardInfo, Store, StoreError, StoredFragment,
 };
 
 /// Releases without this file ignore it, so it needs no format version.
@@ -396,6 +397,10 @@ impl Store for DiskStore {
 
     fn find_band_length(&self, replica: ReplicaId, offset: u64) -> Option<u64> {
         self.engine.find_band_length(replica, offset)
+    }
+
+    fn get_disk_costs(&self) -> DiskCosts {
+        self.engine.get_disk_costs()
     }
 
     fn get_label(&self) -> DiskLabel {

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -140,6 +141,10 @@ impl File for Monitored<dyn File> {
         let write = || self.inner.write_slices(offset, &mut slices.to_vec());
         self.monitor
             .measure_write(|| self.monitor.retry_while_unreadable(self.probed_directory.as_deref(), write))
+    }
+
+    fn write_zeros(&self, range: Range<u64>) -> io::Result<()> {
+        self.inner.write_zeros(range)
     }
 
     fn get_length(&self) -> io::Result<u64> {

@@ -13,6 +13,8 @@ pub(crate) const WRITE_WINDOW: Window = Window {
     max_size: 64 * MIB,
     target_latency: Duration::from_millis(100),
 };
+/// Bounds the memory of a fast array with slow flushes.
+const MAX_ADAPTED_WINDOW_BYTES: u64 = 256 * MIB;
 /// Larger, because a hard disk gains from sorting its reads.
 pub(crate) const READ_WINDOW: Window = Window {
     size: 64 * MIB,
@@ -26,6 +28,16 @@ const MAX_CHUNK_BYTES: u64 = 4 * MIB;
 const MAX_CHUNK_DURATION: Duration = Duration::from_millis(100);
 
 impl Target {
+    /// Lets the write window hold two flushes of the size that the disk needs: one that runs, and the next.
+    pub fn adapt_write_window(&self) {
+        let costs = self.store.get_disk_costs();
+        let latency = 2 * costs.compute_flush_interval();
+        self.write_credits.set_window_limits(
+            costs.compute_transfer_bytes(latency).clamp(WRITE_WINDOW.max_size, MAX_ADAPTED_WINDOW_BYTES),
+            latency.max(WRITE_WINDOW.target_latency),
+        );
+    }
+
     /// Reads and writes share the device, so either kind limits the background work of both.
     pub fn record_application_use(&self, now: BootTime) {
         self.write_credits.record_application_use(now);

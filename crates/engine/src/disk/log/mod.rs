@@ -3,6 +3,7 @@
 pub(super) mod batch;
 pub(super) mod blob;
 mod checksums;
+mod flush;
 pub(super) mod pipeline;
 pub(super) mod read_history;
 pub(super) mod recovery;

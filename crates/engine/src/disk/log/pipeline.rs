@@ -5,14 +5,12 @@
 //! on one thread.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::mem;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
-use std::{io, mem};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use stripefs_flow::{Class, FairQueue, Flow};
+use stripefs_flow::{Class, FairQueue, Flow, MAX_SMALL_BYTES};
 use stripefs_layout::{ReplicaId, Sequence};
 use stripefs_replication::Record;
 
@@ -20,6 +18,7 @@ use super::batch::{Operation, Operations, write_watermark};
 use super::blob::BlobData;
 use super::writer::{LogWriter, WrittenBatch};
 use crate::disk::Engine;
+use crate::disk::calibration::MIN_SLOW_FLUSH_DURATION;
 use crate::disk::space::compaction::create_completion;
 use crate::{Completion, StoreError};
 
@@ -28,8 +27,12 @@ pub const STAGE_COUNT: usize = 3;
 pub const MAX_WRITTEN_BATCH_COUNT: usize = 64;
 const MAX_BATCH_BYTES: u64 = 2 << 20;
 pub const MAX_BATCH_OPERATION_COUNT: usize = 2048;
-/// The most data that one flush covers. It bounds the duration of a flush on a slow disk.
-const MAX_WRITTEN_BYTES: u64 = 32 << 20;
+/// The most data that one flush covers, unless the disk's costs demand more.
+const DEFAULT_FLUSH_BYTES: u64 = 32 << 20;
+/// The batches that only the start of a flush may write.
+const GATHERED_BATCH_COUNT: usize = 4;
+/// A flush waits for queued changes for at most the previous flush's duration divided by this.
+const GATHER_DURATION_DIVISOR: u32 = 8;
 /// During a flush, less data than this waits for more, because each batch is padded.
 const MIN_EARLY_BATCH_BYTES: u64 = 32 << 10;
 /// The longest time without a flush while a change waits for admission.
@@ -70,6 +73,10 @@ struct PipelineState {
     write_start: Option<Instant>,
     written: Vec<PendingBatch>,
     written_bytes: u64,
+    /// What the disk transfers in its flush interval.
+    flush_bytes: u64,
+    /// The thread that is about to flush runs the write stage.
+    is_gathering: bool,
     flush_start: Option<Instant>,
     last_flush_end: Option<Instant>,
     last_flush_duration: Duration,
@@ -95,11 +102,29 @@ impl PipelineState {
             .is_some_and(|change| self.is_stopping || engine.admit_change(change.data_bytes))
     }
 
+    fn is_flush_full(&self) -> bool {
+        self.written_bytes >= self.flush_bytes.max(DEFAULT_FLUSH_BYTES)
+    }
+
+    /// Small changes, such as references, also join a full flush.
+    fn can_take_change(&self, engine: &Engine) -> bool {
+        self.is_change_admitted(engine)
+            && (!self.is_flush_full()
+                || self.changes.peek_item().is_some_and(|change| change.data_bytes <= MAX_SMALL_BYTES))
+    }
+
+    fn has_operations(&self, engine: &Engine) -> bool {
+        self.is_batch_requested || !self.maintenance.is_empty() || self.can_take_change(engine)
+    }
+
     fn can_write(&self) -> bool {
+        // Early batches grow geometrically, so that their count does not limit a flush.
+        let min_early_bytes = (self.written_bytes / 4).clamp(MIN_EARLY_BATCH_BYTES, MAX_BATCH_BYTES);
         self.writer.is_some()
-            && self.written.len() < MAX_WRITTEN_BATCH_COUNT
-            && self.written_bytes < MAX_WRITTEN_BYTES
-            && (self.flush_start.is_none() || self.queued_bytes >= MIN_EARLY_BATCH_BYTES)
+            && !self.is_gathering
+            && self.written.len() < MAX_WRITTEN_BATCH_COUNT - GATHERED_BATCH_COUNT
+            && !self.is_flush_full()
+            && (self.flush_start.is_none() || self.queued_bytes >= min_early_bytes)
     }
 
     /// Returns whether the caller must wake a thread for a stage that is ready. If not, a thread that is running
@@ -119,9 +144,7 @@ impl PipelineState {
         if self.apply_start.is_none() && !self.flushed.is_empty() {
             return Some(Stage::Apply);
         }
-        let has_work =
-            || self.is_batch_requested || !self.maintenance.is_empty() || self.is_change_admitted(engine);
-        (self.can_write() && has_work()).then_some(Stage::Write)
+        (self.can_write() && self.has_operations(engine)).then_some(Stage::Write)
     }
 
     fn take_changes(&mut self, engine: &Engine) -> Vec<QueuedOperation> {
@@ -130,7 +153,7 @@ impl PipelineState {
         let mut batch_bytes = 0;
         while batch_bytes < max_bytes
             && operations.len() < MAX_BATCH_OPERATION_COUNT
-            && self.is_change_admitted(engine)
+            && self.can_take_change(engine)
             && let Some(change) = self.changes.pop_item()
         {
             batch_bytes += change.data_bytes;
@@ -145,6 +168,7 @@ impl PipelineState {
 pub struct Pipeline {
     state: Mutex<PipelineState>,
     has_work: Condvar,
+    write_end: Condvar,
 }
 
 type StateGuard<'a> = MutexGuard<'a, PipelineState>;
@@ -152,7 +176,7 @@ type StateGuard<'a> = MutexGuard<'a, PipelineState>;
 impl Pipeline {
     pub fn new(writer: LogWriter) -> Self {
         let state = PipelineState { writer: Some(writer), ..PipelineState::default() };
-        Self { state: Mutex::new(state), has_work: Condvar::new() }
+        Self { state: Mutex::new(state), has_work: Condvar::new(), write_end: Condvar::new() }
     }
 
     pub fn submit_change(&self, change: QueuedOperation) {
@@ -221,6 +245,16 @@ impl Pipeline {
 
     pub fn has_short_flushes(&self) -> bool {
         self.state.lock().last_flush_duration < MIN_OVERLAPPED_FLUSH_DURATION
+    }
+
+    pub fn is_flushing(&self) -> bool {
+        self.state.lock().flush_start.is_some()
+    }
+
+    #[cfg(test)]
+    pub fn is_write_stage_idle(&self, engine: &Engine) -> bool {
+        let state = self.state.lock();
+        state.writer.is_some() && !(state.can_write() && state.has_operations(engine))
     }
 
     /// Returns whether no file data was submitted during the last `duration`.
@@ -314,15 +348,39 @@ impl Pipeline {
         state.written_bytes += batch.written.as_ref().map_or(0, |written| written.batch.header.length);
         state.written.push(batch);
         (state.writer, state.write_start) = (Some(writer), None);
+        self.write_end.notify_one();
+    }
+
+    /// Writes the queued changes before a slow flush, since they would otherwise wait for a whole further one.
+    fn gather_changes(&self, engine: &Engine, state: &mut StateGuard<'_>) {
+        let deadline = Instant::now() + state.last_flush_duration / GATHER_DURATION_DIVISOR;
+        state.is_gathering = true;
+        while state.writer.is_none() && !self.write_end.wait_until(state, deadline).timed_out() {}
+        while state.writer.is_some()
+            && state.written.len() < MAX_WRITTEN_BATCH_COUNT
+            && state.has_operations(engine)
+        {
+            self.run_write_stage(engine, state);
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+        state.is_gathering = false;
     }
 
     fn run_flush_stage(&self, engine: &Engine, state: &mut StateGuard<'_>) {
-        let mut batches = mem::take(&mut state.written);
-        (state.written_bytes, state.flush_start) = (0, Some(Instant::now()));
+        state.flush_start = Some(Instant::now());
+        if state.last_flush_duration >= MIN_SLOW_FLUSH_DURATION {
+            self.gather_changes(engine, state);
+        }
+        let (mut batches, costs) = (mem::take(&mut state.written), engine.get_disk_costs());
+        (state.written_bytes, state.flush_bytes) =
+            (0, costs.compute_transfer_bytes(costs.compute_flush_interval()));
         state.last_flush_duration = self.run_unlocked(engine, state, || {
             // Excludes the time that waking another thread takes.
             let start_time = Instant::now();
-            if let Err(error) = engine.run_critical_io(|| flush_batches(engine, &batches)) {
+            let written: Vec<_> = batches.iter().filter_map(|batch| batch.written.as_ref().ok()).collect();
+            if let Err(error) = engine.run_critical_io(|| engine.flush_batches(&written)) {
                 batches.iter_mut().for_each(|batch| batch.written = Err(error.clone()));
             }
             start_time.elapsed()
@@ -350,20 +408,4 @@ impl Pipeline {
         });
         state.apply_start = None;
     }
-}
-
-fn flush_batches(engine: &Engine, batches: &[PendingBatch]) -> io::Result<()> {
-    let batches: Vec<_> = batches.iter().filter_map(|batch| batch.written.as_ref().ok()).collect();
-    for group in batches.chunk_by(|left, right| Arc::ptr_eq(&left.file, &right.file)) {
-        group[0].file.flush_data()?;
-    }
-    if batches.iter().any(|batch| batch.is_file_new) {
-        engine.directory.flush_names()?;
-    }
-    let Some(last) = batches.last() else { return Ok(()) };
-    if let Some(observe_flush) = engine.flush_observer.get() {
-        observe_flush(last.batch.header.counter);
-    }
-    engine.durable_counter.store(last.batch.header.counter, Ordering::Release);
-    write_watermark(&*engine.watermark, engine.nonce, last.batch.header.counter)
 }

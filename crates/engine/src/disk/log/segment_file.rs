@@ -94,7 +94,7 @@ impl SegmentFile {
         Self { buffer: Some(buffer), ..Self::from_cached_file(file) }
     }
 
-    /// `offset` must be the end of the previous write. The data is readable only after `flush_data`.
+    /// `offset` must be the end of the previous write. The data is readable only after `write_buffered_data`.
     pub fn write_slices(&self, offset: u64, slices: &mut [IoSlice<'_>]) -> io::Result<()> {
         match &self.buffer {
             Some(buffer) => buffer.append_slices(offset, slices),
@@ -103,9 +103,13 @@ impl SegmentFile {
     }
 
     /// Must not run concurrently with itself: it could return before the other call's data is written.
+    pub fn write_buffered_data(&self) -> io::Result<()> {
+        self.buffer.as_ref().map_or(Ok(()), |buffer| buffer.write_pages(&*self.file))
+    }
+
+    /// Covers a direct file only up to the last `write_buffered_data`.
     pub fn flush_data(&self) -> io::Result<()> {
         self.flush_count.fetch_add(1, Ordering::Relaxed);
-        self.buffer.as_ref().map_or(Ok(()), |buffer| buffer.write_pages(&*self.file))?;
         self.file.flush_data()
     }
 

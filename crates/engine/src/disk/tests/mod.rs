@@ -12,6 +12,7 @@ mod model;
 mod seeks;
 mod shards;
 mod simulated_disk;
+mod slow_flushes;
 mod space;
 mod unfilled;
 mod unreadable;

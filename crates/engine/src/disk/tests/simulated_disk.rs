@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, IoSlice};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use rand::RngExt;
@@ -158,6 +159,8 @@ pub struct DiskState {
     /// Writes get `ENOSPC`, until a file is shortened.
     pub is_full: bool,
     pub fails_flushes: bool,
+    pub flush_duration: Duration,
+    pub started_flush_count: usize,
     /// Makes flushes of the files with this prefix do nothing, like an engine that omits them.
     pub unflushed_prefix: Option<&'static str>,
     pub unreadable_range: Option<(String, Range<usize>)>,
@@ -327,7 +330,10 @@ impl File for SimulatedFile {
     }
 
     fn flush_data(&self) -> io::Result<()> {
+        self.disk.lock_state().started_flush_count += 1;
         let _gate = self.disk.flush_gate.read();
+        let duration = self.disk.lock_state().flush_duration;
+        std::thread::sleep(duration);
         let mut state = self.disk.lock_state();
         if state.fails_flushes {
             let inode = state.image.inodes.entry(self.inode).or_default();

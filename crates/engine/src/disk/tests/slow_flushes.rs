@@ -1,0 +1,63 @@
+//! How the log uses a disk whose flushes are slow.
+
+use super::simulated_disk::Event;
+use super::*;
+use crate::DiskCosts;
+use crate::disk::calibration::MIN_SLOW_FLUSH_DURATION;
+use crate::disk::space::preallocation::SPARE_SEGMENT_NAME;
+
+const LARGE_CAPACITY: DiskOptions = DiskOptions { capacity_bytes: None, write_cache_bytes: None };
+
+/// Submits writes of `lengths` during one slow flush, each after the log has written what it can, and returns the
+/// number of further flushes that they take.
+fn count_flushes(lengths: &[u64]) -> usize {
+    let disk = Arc::<SimulatedDisk>::default();
+    let store =
+        DiskStore::start_log(Engine::recover_state(disk.open_directory(), &LARGE_CAPACITY).unwrap()).unwrap();
+    disk.lock_state().flush_duration = MIN_SLOW_FLUSH_DURATION;
+    create_replica(&store, REPLICA);
+    disk.lock_state().events = Some(Vec::new());
+    let (gate, started_flush_count) = (disk.flush_gate.write(), disk.lock_state().started_flush_count);
+    store.submit_change(REPLICA, Change::Apply(Record::Fence(Epoch(1))), Box::new(Result::unwrap));
+    wait_until("a flush runs", || disk.lock_state().started_flush_count > started_flush_count);
+    let submit_write = |(&length, sequence): (&u64, u64)| {
+        let (completion, receiver) = create_completion();
+        let mutation = Mutation::Write { offset: 0, data: create_payload(sequence, length as usize).into() };
+        store.submit_change(REPLICA, create_append(sequence, mutation), completion);
+        wait_until("the write stage is idle", || store.engine.pipeline.is_write_stage_idle(&store.engine));
+        receiver
+    };
+    let receivers: Vec<_> = lengths.iter().zip(1..).map(submit_write).collect();
+    drop(gate);
+    receivers.iter().for_each(|receiver| receiver.recv().unwrap().unwrap());
+    let events = disk.lock_state().events.take().unwrap();
+    events.iter().filter(|event| matches!(event, Event::FlushData { .. })).count() - 1
+}
+
+#[test]
+fn a_small_change_joins_the_next_flush_even_if_that_is_full() {
+    assert_eq!(count_flushes(&[64 << 10, 100]), 1);
+    assert_eq!(count_flushes(&[33 << 20, 100]), 1);
+    assert_eq!(count_flushes(&[33 << 20, 64 << 10]), 2);
+}
+
+#[test]
+fn the_limit_on_written_batches_does_not_split_a_flush_of_many_writes() {
+    assert_eq!(count_flushes(&[40 << 10; 100]), 1);
+}
+
+#[test]
+fn calibration_measures_slow_flushes_and_leaves_no_file() {
+    let disk = Arc::<SimulatedDisk>::default();
+    let store = open_without_maintenance(&disk).unwrap();
+    let flush_duration = 2 * MIN_SLOW_FLUSH_DURATION;
+    disk.lock_state().flush_duration = flush_duration;
+    assert!(store.engine.calibrate_disk().unwrap());
+    let DiskCosts { append_latency, overwrite_latency, bytes_per_second } = store.get_disk_costs();
+    assert!(append_latency >= flush_duration && overwrite_latency >= flush_duration && bytes_per_second > 0);
+
+    // A full file system must not block the thread that reclaims space.
+    disk.lock_state().is_full = true;
+    store.engine.calibrate_disk().unwrap_err();
+    assert!(disk.lock_state().image.list_files(SPARE_SEGMENT_NAME).is_empty());
+}

@@ -1,0 +1,30 @@
+//! The measured costs of a disk, from which its flushes and its write window are sized. See `journal/hard-disk-log.md`.
+
+use std::time::Duration;
+
+/// The part of a saturated disk's time that the fixed cost of its flushes may take.
+const MAX_OVERHEAD_FRACTION: f64 = 0.15;
+/// A write passes through up to four flushes: two for its fragments, and two for its reference.
+const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(250);
+
+/// All are zero for a disk whose flushes are too short to matter, and until it is calibrated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskCosts {
+    /// Of a small write and its flush, if the file system must also commit new blocks.
+    pub append_latency: Duration,
+    /// The same for blocks that were written before.
+    pub overwrite_latency: Duration,
+    pub bytes_per_second: u64,
+}
+
+impl DiskCosts {
+    /// Returns how long each flush of a saturated log should take, with the transfer of its data.
+    pub fn compute_flush_interval(&self) -> Duration {
+        self.append_latency.div_f64(MAX_OVERHEAD_FRACTION).min(MAX_FLUSH_INTERVAL)
+    }
+
+    /// Returns the bytes that the disk writes sequentially in `duration`.
+    pub fn compute_transfer_bytes(&self, duration: Duration) -> u64 {
+        (self.bytes_per_second as f64 * duration.as_secs_f64()) as u64
+    }
+}
