@@ -6,6 +6,7 @@ use std::ops::Range;
 use stripefs_layout::{ClusterVersion, Generation, ObjectId, ReplicaId, Sequence};
 use stripefs_protocol::coding::FragmentKey;
 use stripefs_protocol::coding::ReferenceSlice;
+use stripefs_protocol::flash::FlashStatus;
 use stripefs_protocol::history::{CommittedPrefix, Extent, ObjectAttributes};
 use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
@@ -238,6 +239,11 @@ pub trait Store: Send + Sync + 'static {
 
     fn get_disk_costs(&self) -> DiskCosts {
         DiskCosts::default()
+    }
+
+    /// Returns `None` if the target has no flash directory.
+    fn get_flash_status(&self) -> Option<FlashStatus> {
+        None
     }
 
     fn get_label(&self) -> DiskLabel;

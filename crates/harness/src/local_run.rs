@@ -21,7 +21,9 @@ use stripefs_protocol::metadata::ConfigureTier;
 
 use crate::administrator::{Administrator, get_launcher};
 use crate::disk_image::DiskImage;
-use crate::injector::{FaultKind, Injector, REPAIR_GRACE_PERIOD, Upgrade};
+use crate::injector::{
+    FLASH_DIRECTORY_NAME, FaultKind, Injector, REPAIR_GRACE_PERIOD, Upgrade, find_flash_directory,
+};
 use crate::workload::LoadOptions;
 
 /// Keeps a fault's stall apart from the previous fault's.
@@ -52,6 +54,9 @@ pub struct RunArguments {
     /// Put each server's disk on a loop device, which the faults of disks and power need; needs root and mkfs.xfs
     #[arg(long)]
     disk_images: bool,
+    /// Give each storage server a flash directory of this size, on a loop device of its own with --disk-images
+    #[arg(long, value_name = "MIB", conflicts_with = "previous_binary")]
+    flash_mib: Option<u64>,
     /// Each storage server's bandwidth limit, in MiB/s unless it has a suffix
     #[arg(long, value_name = "RATE")]
     bandwidth_limit: Option<Bandwidth>,
@@ -60,6 +65,12 @@ pub struct RunArguments {
     previous_binary: Option<PathBuf>,
     /// A new directory for the cluster, its logs, the history and the faults; the disks are kept on failure
     directory: PathBuf,
+}
+
+#[derive(Default)]
+struct DiskImages {
+    data: BTreeMap<NodeName, DiskImage>,
+    flash: BTreeMap<NodeName, DiskImage>,
 }
 
 /// Fails if a node has exited without a fault.
@@ -106,6 +117,7 @@ impl RunArguments {
             FaultKind::EmptyTwoStorage => self.load.parity_count >= 2,
             _ if kind.hides_data() || kind.is_scheduled() => false,
             _ if kind.needs_previous_binary() => self.previous_binary.is_some(),
+            _ if kind.needs_flash() && self.flash_mib.is_none() => false,
             _ => self.disk_images || !kind.needs_disk_images(),
         };
         let all_kinds = FaultKind::value_variants().iter().filter(is_possible);
@@ -142,7 +154,7 @@ impl RunArguments {
         Ok(failures)
     }
 
-    fn prepare_nodes(&self, cluster: &LocalCluster, disks: &mut BTreeMap<NodeName, DiskImage>) -> Result<()> {
+    fn prepare_nodes(&self, cluster: &LocalCluster, disks: &mut DiskImages) -> Result<()> {
         // The first leader sets the cluster version.
         self.previous_binary.iter().try_for_each(|binary| cluster.install_initial_executable(binary))?;
         for kind in NodeKind::ALL {
@@ -158,14 +170,17 @@ impl RunArguments {
                 }
                 configuration.save(&directory)?;
                 if self.disk_images && kind != NodeKind::Mount {
-                    disks.insert(node, DiskImage::create(&cluster.get_data_directory(node))?);
+                    disks.data.insert(node, DiskImage::create(&cluster.get_data_directory(node))?);
+                    if let Some(directory) = find_flash_directory(cluster, node) {
+                        disks.flash.insert(node, DiskImage::create(&directory)?);
+                    }
                 }
             }
         }
         Ok(())
     }
 
-    fn run_cluster(&self, cluster: &LocalCluster, disks: &BTreeMap<NodeName, DiskImage>) -> Result<()> {
+    fn run_cluster(&self, cluster: &LocalCluster, disks: &DiskImages) -> Result<()> {
         let upgrade = self.previous_binary.as_deref().map(Upgrade::new).transpose()?;
         cluster.start()?;
         let administrator = &Administrator::connect(cluster.get_directory())?;
@@ -176,7 +191,15 @@ impl RunArguments {
         let (history_path, faults_path) =
             (self.directory.join("history"), self.directory.join("faults.jsonl"));
         let (random, output) = (SmallRng::seed_from_u64(self.load.seed), File::create(&faults_path)?);
-        let mut injector = Injector { cluster, administrator, disks, random, upgrade, output };
+        let mut injector = Injector {
+            cluster,
+            administrator,
+            disks: &disks.data,
+            flash_disks: &disks.flash,
+            random,
+            upgrade,
+            output,
+        };
         if injector.upgrade.is_some() {
             cluster.stop()?;
             NodeKind::ALL
@@ -203,6 +226,9 @@ impl RunArguments {
         if let Some(kind) = self.faults.iter().find(|kind| kind.needs_previous_binary()) {
             ensure!(self.previous_binary.is_some(), "the fault {} needs --previous-binary", kind.get_name());
         }
+        if let Some(kind) = self.faults.iter().find(|kind| kind.needs_flash()) {
+            ensure!(self.flash_mib.is_some(), "the fault {} needs --flash-mib", kind.get_name());
+        }
         if let Some(kind) = self.faults.iter().find(|kind| kind.is_scheduled()) {
             bail!("--faults cannot select {}, which the run schedules by itself", kind.get_name());
         }
@@ -216,14 +242,20 @@ impl RunArguments {
             metadata_replica_count: self.metadata_replicas,
             server_count: self.servers,
             mount_count: self.mounts + self.load.soft_mounts,
-            server: ServerOptions { bandwidth_limit: self.bandwidth_limit, ..ServerOptions::default() },
+            server: ServerOptions {
+                bandwidth_limit: self.bandwidth_limit,
+                flash_directory: self.flash_mib.map(|_| FLASH_DIRECTORY_NAME.into()),
+                flash_capacity_bytes: self.flash_mib.map(|size| size.saturating_mul(1 << 20)),
+                ..ServerOptions::default()
+            },
         };
         let launcher = get_launcher()?;
         let cluster = LocalCluster::create(&self.directory, launcher, &options)?;
-        let mut disks = BTreeMap::new();
+        let mut disks = DiskImages::default();
         let result =
             self.prepare_nodes(&cluster, &mut disks).and_then(|()| self.run_cluster(&cluster, &disks));
-        let stop_result = cluster.stop().and_then(|()| disks.values().try_for_each(DiskImage::unmount_image));
+        let mut images = disks.data.values().chain(disks.flash.values());
+        let stop_result = cluster.stop().and_then(|()| images.try_for_each(DiskImage::unmount_image));
         result.and(stop_result).and_then(|()| cluster.delete())
     }
 }

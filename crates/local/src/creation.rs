@@ -4,7 +4,7 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::num::NonZeroUsize;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use stripefs_node::cluster_directory::{Issuer, create_cluster_directory};
@@ -23,6 +23,10 @@ const METADATA_THREAD_LIMIT: usize = 4;
 pub struct ServerOptions {
     pub target_count: usize,
     pub capacity_bytes: Option<u64>,
+    /// Is created. A relative path starts at each server's own directory.
+    pub flash_directory: Option<PathBuf>,
+    /// For each server.
+    pub flash_capacity_bytes: Option<u64>,
     /// `None` makes each server a failure domain.
     pub failure_domain: Option<String>,
     pub pool: Option<String>,
@@ -34,6 +38,8 @@ impl Default for ServerOptions {
         Self {
             target_count: 1,
             capacity_bytes: None,
+            flash_directory: None,
+            flash_capacity_bytes: None,
             failure_domain: None,
             pool: None,
             bandwidth_limit: None,
@@ -169,6 +175,11 @@ impl LocalCluster {
             server.address = Some(allocate_address()?);
             server.failure_domain = options.failure_domain.clone().or(Some(node.to_string()));
             server.capacity_bytes = options.capacity_bytes;
+            server.flash_directory.clone_from(&options.flash_directory);
+            server.flash_capacity_bytes = options.flash_capacity_bytes;
+            if let Some(path) = options.flash_directory.as_ref().map(|path| directory.join(path)) {
+                fs::create_dir_all(&path).with_context(|| format!("cannot create {path:?}"))?;
+            }
             server.pool.clone_from(&options.pool);
             server.bandwidth_limit = options.bandwidth_limit;
             for target_index in 0..options.target_count {

@@ -15,6 +15,7 @@ mod codec;
 pub mod coding;
 mod content;
 pub mod defect;
+pub mod flash;
 pub mod history;
 pub mod inventory;
 pub mod metadata;

@@ -12,6 +12,7 @@ use stripefs_layout::{ReplicaId, Sequence};
 use super::damage::DamageLog;
 use super::erasures::ErasureQueue;
 use super::files::{Directory, File};
+use super::flash::{Destager, Flash, FlashDevice, recover_from_flash};
 use super::huge_page::HUGE_PAGE_BYTES;
 use super::index::Index;
 use super::index::cache::ReplicaCache;
@@ -85,6 +86,8 @@ pub(super) struct Engine {
     pub is_preallocation_requested: AtomicBool,
     pub watermark: Arc<dyn File>,
     pub durable_counter: AtomicU64,
+    pub destager: Destager,
+    pub flash: Flash,
     pub label: LabelFile,
     /// Gets each new durable counter before the changes complete.
     pub flush_observer: OnceLock<Box<dyn Fn(u64) + Send + Sync>>,
@@ -123,13 +126,23 @@ impl Engine {
         self.run_critical_io(|| self.superblock.raise_version(&*self.directory))
     }
 
+    #[cfg(test)]
     pub fn recover_state(directory: Arc<dyn Directory>, options: &DiskOptions) -> Result<Self, OpenError> {
+        Self::recover_with_flash(directory, options, None)
+    }
+
+    pub fn recover_with_flash(
+        directory: Arc<dyn Directory>,
+        options: &DiskOptions,
+        flash: Option<FlashDevice>,
+    ) -> Result<Self, OpenError> {
         let monitor = Arc::<CallMonitor>::default();
         let directory: Arc<dyn Directory> =
             Arc::new(Monitored { inner: directory, monitor: monitor.clone(), probed_directory: None });
         let superblock = Superblock::load_or_format(&*directory)?;
         let index = Index::open_in_directory(&*directory)?;
         let checkpoint = index.get_snapshot().checkpoint;
+        recover_from_flash(flash.as_ref(), &*directory, superblock.disk, &checkpoint)?;
         let capacity_bytes =
             options.capacity_bytes.unwrap_or(u64::MAX).min(directory.get_usage()?.total_bytes);
         let segment_bytes = (capacity_bytes / MIN_SEGMENT_COUNT).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
@@ -162,6 +175,8 @@ impl Engine {
             is_preallocation_requested: AtomicBool::new(false),
             watermark: directory.create_file(WATERMARK_NAME)?,
             durable_counter: AtomicU64::new(0),
+            destager: Destager::default(),
+            flash: Flash::new(flash),
             label: LabelFile::open(&*directory)?,
             flush_observer: OnceLock::new(),
             completion_scope: OnceLock::new(),
@@ -206,6 +221,7 @@ impl Engine {
         self.pipeline = Pipeline::new(LogWriter::new(self.nonce, totals.counter));
         self.pool = SegmentPool::new(self.directory.clone(), totals.position.segment);
         self.durable_counter = AtomicU64::new(totals.counter);
+        self.destager.disk_counter = AtomicU64::new(totals.counter);
         self.write_checkpoint()?;
         // The bit that selects one of the index's two commits has no checksum, and only the new nonce finds later batches.
         self.ledger.get_mut().changes.first_change_time = Some(Instant::now());

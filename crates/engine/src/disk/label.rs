@@ -9,7 +9,7 @@ use stripefs_protocol::metadata::DiskLabel;
 use super::files::{Directory, File};
 use super::slot_file;
 
-const LABEL_NAME: &str = "label";
+pub(super) const LABEL_NAME: &str = "label";
 
 pub(super) struct LabelFile {
     /// Its lock orders the writes.
@@ -27,6 +27,17 @@ impl LabelFile {
 
     pub fn get_label(&self) -> DiskLabel {
         self.label.lock().clone()
+    }
+
+    /// For a label that is durable on flash.
+    pub fn set_label(&self, label: DiskLabel) {
+        *self.label.lock() = label;
+    }
+
+    /// Writes the last label that was set.
+    pub fn save_label(&self) -> io::Result<()> {
+        let file = self.file.lock();
+        slot_file::write_value(&**file, &self.get_label())
     }
 
     pub fn write_label(&self, label: DiskLabel) -> io::Result<()> {

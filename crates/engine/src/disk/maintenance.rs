@@ -43,7 +43,7 @@ impl Signal {
     }
 
     /// Returns `false` if the thread must exit.
-    fn wait_for_tick(&self) -> bool {
+    pub fn wait_for_tick(&self) -> bool {
         let mut state = self.state.lock();
         if !state.is_notified && !state.is_stopping {
             self.condition.wait_for(&mut state, TICK_INTERVAL);
@@ -71,6 +71,7 @@ impl WatermarkFlusher {
         if counter != self.observed_counter {
             (self.observed_counter, self.observation_time) = (counter, Instant::now());
         } else if counter != self.flushed_counter
+            && counter <= engine.destager.get_disk_counter()
             && self.observation_time.elapsed() >= TICK_INTERVAL
             && !engine.pipeline.is_flushing()
         {

@@ -6,6 +6,7 @@ mod direct_reader;
 mod engine;
 mod erasures;
 mod files;
+mod flash;
 mod fragments;
 mod huge_page;
 mod index;
@@ -32,6 +33,7 @@ use std::{io, mem};
 
 use stripefs_layout::{ObjectId, ReplicaId, Sequence};
 use stripefs_protocol::coding::FragmentKey;
+use stripefs_protocol::flash::FlashStatus;
 use stripefs_protocol::history::Extent;
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::storage::StoredReplica;
@@ -40,6 +42,7 @@ use stripefs_replication::ReplicaState;
 
 use self::engine::Engine;
 use self::files::SystemDirectory;
+pub use self::flash::FlashOptions;
 use self::log::batch::Operation;
 use self::log::blob::{BlobData, BlobReader};
 use self::log::pipeline::QueuedOperation;
@@ -83,6 +86,11 @@ pub enum OpenError {
     UnsupportedVersion { version: u32 },
     #[error("the target is corrupt: {0}")]
     Corrupt(String),
+    #[error(
+        "the target did not stop cleanly, and its last changes are on flash: {0}. Restore the flash directory; or, if it is lost for good, delete the file {marker} in the target, and the other copies replace those changes",
+        marker = flash::MARKER_NAME
+    )]
+    MissingFlash(io::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -119,7 +127,7 @@ impl DiskStore {
         directory: impl AsRef<Path>,
         options: DiskOptions,
     ) -> Result<Arc<Self>, OpenError> {
-        Self::open_with_share(directory.as_ref(), options, 1)
+        Self::open_with_share(directory.as_ref(), options, 1, None)
     }
 
     /// Like [`Self::open_unregistered`], for one of `target_count` targets on a file system. Each counts only its share of
@@ -128,10 +136,15 @@ impl DiskStore {
         directory: &Path,
         options: DiskOptions,
         target_count: u64,
+        flash: Option<FlashOptions>,
     ) -> Result<Arc<Self>, OpenError> {
         let mut directory = SystemDirectory::lock_path(directory)?;
         directory.target_count = target_count.max(1);
-        let mut store = Self::start_log(Engine::recover_state(Arc::new(directory), &options)?)?;
+        let mut store = Self::start_log(Engine::recover_with_flash(
+            Arc::new(directory),
+            &options,
+            flash.map(Into::into),
+        )?)?;
         store.engine.is_reclamation_deferred.store(true, Ordering::Release);
         store.start_maintenance()?;
         Ok(Arc::new(store))
@@ -176,6 +189,9 @@ impl DiskStore {
             Engine::run_checkpoints,
         )?);
         self.maintenance_threads.push(spawn_thread("disk-reclaim", &self.engine, Engine::run_reclamation)?);
+        if self.engine.flash.device.is_some() {
+            self.maintenance_threads.push(spawn_thread("disk-destage", &self.engine, Engine::run_destages)?);
+        }
         Ok(())
     }
 
@@ -197,12 +213,14 @@ impl Drop for DiskStore {
             // Compaction waits for the log, so it stops first. A thread that panicked has reported it.
             engine.checkpoint_signal.request_stop();
             engine.reclamation_signal.request_stop();
+            engine.flash.signal.request_stop();
             engine.erasures.request_stop();
             maintenance_threads.into_iter().for_each(|handle| drop(handle.join()));
             engine.pipeline.request_stop();
             log_threads.into_iter().for_each(|handle| drop(handle.join()));
             // A failure is logged, and recovery replays the log instead.
             let _ = engine.write_checkpoint();
+            engine.detach_flash();
         };
         if is_in_completion {
             thread::spawn(stop_engine);
@@ -366,7 +384,7 @@ impl Store for DiskStore {
     }
 
     fn write_label(&self, label: DiskLabel) -> Result<(), StoreError> {
-        self.engine.run_critical_io(|| self.engine.label.write_label(label))
+        self.engine.run_critical_io(|| self.engine.write_label(label))
     }
 
     fn get_format_version(&self) -> stripefs_layout::ClusterVersion {
@@ -403,6 +421,10 @@ impl Store for DiskStore {
         self.engine.get_disk_costs()
     }
 
+    fn get_flash_status(&self) -> Option<FlashStatus> {
+        self.engine.get_flash_status()
+    }
+
     fn get_label(&self) -> DiskLabel {
         self.engine.label.get_label()
     }
@@ -421,6 +443,7 @@ impl Store for DiskStore {
             DiskHealth::Failed
         } else if self.engine.damage.is_disk_unreadable()
             || self.engine.pipeline.is_stalled_for(STALL_TIMEOUT)
+            || self.engine.destager.is_stalled_for(STALL_TIMEOUT)
             || self.engine.monitor.is_stalled_for(STALL_TIMEOUT)
         {
             DiskHealth::Stalled

@@ -1,12 +1,13 @@
 //! Injects faults into a local cluster, one at a time, and only while the cluster is fully redundant.
 
+mod flash;
 mod upgrade;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,7 @@ use stripefs_local::{LocalCluster, NodeKind, NodeName};
 use stripefs_node::configuration::{Bandwidth, Configuration};
 use stripefs_protocol::metadata::{EvictSession, ListClients};
 
+pub use self::flash::{FLASH_DIRECTORY_NAME, find_flash_directory};
 pub use self::upgrade::Upgrade;
 use crate::administrator::Administrator;
 use crate::disk_image::{DiskImage, copy_directory};
@@ -62,6 +64,8 @@ pub enum FaultKind {
     EmptyTwoStorage,
     CorruptStorage,
     LoseStorage,
+    LoseFlash,
+    RollBackFlash,
     KillLeader,
     PauseLeader,
     StarveLeader,
@@ -98,6 +102,8 @@ pub enum FaultKind {
     SlowStorageDisk,
     StallStorageDisk,
     FailStorageDisk,
+    StallFlash,
+    FailFlash,
     StallLeaderDisk,
     FailLeaderDisk,
     CutStoragePower,
@@ -122,6 +128,10 @@ impl FaultKind {
         )
     }
 
+    pub fn needs_flash(self) -> bool {
+        matches!(self, Self::LoseFlash | Self::RollBackFlash | Self::StallFlash | Self::FailFlash)
+    }
+
     /// Returns whether the run decides when it happens.
     pub fn is_scheduled(self) -> bool {
         matches!(self, Self::FinalizeUpgrade | Self::CheckpointMetadata | Self::CompareMetadata)
@@ -136,6 +146,7 @@ pub struct Injector<'a> {
     pub cluster: &'a LocalCluster,
     pub administrator: &'a Administrator,
     pub disks: &'a BTreeMap<NodeName, DiskImage>,
+    pub flash_disks: &'a BTreeMap<NodeName, DiskImage>,
     pub random: SmallRng,
     /// `None` if all nodes run this build.
     pub upgrade: Option<Upgrade>,
@@ -158,7 +169,8 @@ impl Injector<'_> {
         let candidates = match kind {
             KillStorage | PauseStorage | StarveStorage | ThrottleStorage | RollBackStorage | EmptyStorage
             | CorruptStorage | LoseStorage | FillStorageDisk | ExhaustStorageDisk | SlowStorageDisk
-            | StallStorageDisk | FailStorageDisk | CutStoragePower | SwitchStorageRelease => servers,
+            | StallStorageDisk | FailStorageDisk | CutStoragePower | SwitchStorageRelease | LoseFlash
+            | RollBackFlash | StallFlash | FailFlash => servers,
             KillLeader | PauseLeader | StarveLeader | RollBackLeader | EmptyLeader | StallLeaderDisk
             | FailLeaderDisk | SwitchLeaderRelease | FinalizeUpgrade => leaders,
             KillFollower | PauseFollower | SwitchFollowerRelease => followers,
@@ -181,6 +193,7 @@ impl Injector<'_> {
         match kind {
             FaultKind::RollingRestart => self.restart_in_turn(&nodes),
             FaultKind::LoseStorage => self.lose_server(nodes[0]),
+            _ if kind.needs_flash() => self.run_flash_fault(kind, nodes[0]),
             _ if kind.needs_previous_binary() => self.switch_release(kind, nodes[0]),
             _ => self.run_fault(kind, &nodes),
         }
@@ -255,15 +268,10 @@ impl Injector<'_> {
                 restart_nodes(&|| Ok(()))?
             }
             RollBackStorage | RollBackLeader => {
-                let copy = directory.with_extension("copy");
-                cluster.pause_node(node)?;
-                copy_directory(&directory, &copy)?;
-                cluster.resume_node(node)?;
-                thread::sleep(EXPOSURE_DURATION);
-                restart_nodes(&|| {
-                    empty_directory(&directory).and_then(|()| copy_directory(&copy, &directory))
-                })?;
-                fs::remove_dir_all(copy)?;
+                let directories =
+                    Vec::from_iter([directory].into_iter().chain(find_flash_directory(cluster, node)));
+                self.save_copies(node, &directories)?;
+                restart_nodes(&|| restore_copies(&directories))?;
             }
             EmptyStorage | EmptyTwoStorage => restart_nodes(&|| {
                 nodes.iter().try_for_each(|&node| empty_targets(&cluster.get_data_directory(node)))
@@ -318,12 +326,13 @@ impl Injector<'_> {
                 thread::sleep(EXPOSURE_DURATION);
                 restart_nodes(&|| disks[&node].remount_image())?;
             }
-            CutStoragePower | CutAllPower => restart_nodes(&|| {
-                nodes.iter().try_for_each(|node| disks[node].shut_down())?;
-                nodes.iter().try_for_each(|node| disks[node].remount_image())
-            })?,
+            CutStoragePower | CutAllPower => restart_nodes(&|| self.cut_power(nodes))?,
             RollingRestart
             | LoseStorage
+            | LoseFlash
+            | RollBackFlash
+            | StallFlash
+            | FailFlash
             | SwitchStorageRelease
             | SwitchLeaderRelease
             | SwitchFollowerRelease
@@ -333,6 +342,26 @@ impl Injector<'_> {
             | CompareMetadata => unreachable!("{kind:?} has a method of its own"),
         }
         self.record_fault(kind, nodes, start)
+    }
+
+    /// Drops the unflushed changes on all disk images of `nodes`, which must not run.
+    fn cut_power(&self, nodes: &[NodeName]) -> Result<()> {
+        let list_images = || {
+            nodes.iter().flat_map(|node| self.disks.get(node).into_iter().chain(self.flash_disks.get(node)))
+        };
+        list_images().try_for_each(DiskImage::shut_down)?;
+        list_images().try_for_each(DiskImage::remount_image)
+    }
+
+    /// Copies `directories` of a running node for [`restore_copies`], and lets the copies age.
+    fn save_copies(&self, node: NodeName, directories: &[PathBuf]) -> Result<()> {
+        self.cluster.pause_node(node)?;
+        directories
+            .iter()
+            .try_for_each(|directory| copy_directory(directory, &directory.with_extension("copy")))?;
+        self.cluster.resume_node(node)?;
+        thread::sleep(EXPOSURE_DURATION);
+        Ok(())
     }
 
     fn record_fault(&mut self, kind: FaultKind, nodes: &[NodeName], start: f64) -> Result<()> {
@@ -476,6 +505,15 @@ fn empty_directory(directory: &Path) -> Result<()> {
         if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
     }
     Ok(File::open(directory)?.sync_all()?)
+}
+
+fn restore_copies(directories: &[PathBuf]) -> Result<()> {
+    directories.iter().try_for_each(|directory| {
+        let copy = directory.with_extension("copy");
+        empty_directory(directory)?;
+        copy_directory(&copy, directory)?;
+        Ok(fs::remove_dir_all(copy)?)
+    })
 }
 
 fn empty_targets(data_directory: &Path) -> Result<()> {

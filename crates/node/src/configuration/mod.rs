@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use settings::is_default;
 pub use settings::{LogFormat, MetadataSettings, MountSettings, ProcessSettings, ServerSettings};
 use stripefs_client::ClientOptions;
+use stripefs_engine::FlashOptions;
 use stripefs_rpc::{AddressFile, Credential};
 use stripefs_terminal::output::print_diagnostic;
 
@@ -84,6 +85,7 @@ impl Configuration {
             &mut process.pid_file,
             &mut metadata.directory,
             &mut metadata.default_tier,
+            &mut server.flash_directory,
             &mut mount.mount_point,
         ];
         for path in optional_paths.into_iter().flatten().chain(&mut server.targets).chain([credential]) {
@@ -150,6 +152,7 @@ impl Configuration {
             ("metadata.directory", metadata.directory.as_slice()),
             ("metadata.default_tier", metadata.default_tier.as_slice()),
             ("server.targets", &server.targets),
+            ("server.flash_directory", server.flash_directory.as_slice()),
             ("mount.mount_point", mount.mount_point.as_slice()),
         ];
         for (key, values) in paths {
@@ -159,11 +162,29 @@ impl Configuration {
             }
         }
         ensure!(server.capacity_bytes != Some(0), "server.capacity_bytes: the capacity must be above 0");
+        if let Some(FlashOptions { directory, capacity_bytes }) = self.get_flash_options() {
+            ensure!(
+                capacity_bytes >= FlashOptions::MIN_CAPACITY_BYTES,
+                "server.flash_capacity_bytes: each target gets {capacity_bytes} bytes; expected at least {}",
+                FlashOptions::MIN_CAPACITY_BYTES
+            );
+            ensure!(
+                server.targets.iter().all(|target| !directory.starts_with(target)),
+                "server.flash_directory: {directory:?} is inside a target"
+            );
+        }
         if let Some(filter) = &process.log_filter {
             parse_log_filter(filter).context("process.log_filter")?;
         }
         mount.options.join(",").parse::<stripefs_fuse::MountOptions>().context("mount.options")?;
         Ok(())
+    }
+
+    /// Returns each target's equal part of the flash device.
+    pub fn get_flash_options(&self) -> Option<FlashOptions> {
+        let target_count = self.server.targets.len().max(1) as u64;
+        let capacity_bytes = self.server.flash_capacity_bytes.unwrap_or(u64::MAX) / target_count;
+        Some(FlashOptions { directory: self.server.flash_directory.clone()?, capacity_bytes })
     }
 
     /// Atomically replaces `stripefs.toml` in `directory`. Refuses settings that could not be read again.
@@ -284,6 +305,13 @@ mod tests {
             ),
             (format!("{MINIMAL}[server]\nfailure_domain = \"r1 \""), "server.failure_domain: \"r1 \""),
             (format!("{MINIMAL}[server]\ncapacity_bytes = \"1X\""), "size \"1X\""),
+            (
+                format!(
+                    "{MINIMAL}[server]\ntargets = ['/a', '/b']\nflash_directory = '/f'\nflash_capacity_bytes = '1M'"
+                ),
+                "each target gets 524288 bytes",
+            ),
+            (format!("{MINIMAL}[server]\ntargets = ['/a']\nflash_directory = '/a/f'"), "is inside a target"),
             (
                 format!("{MINIMAL}[mount]\noptions = [\"sotf\"]"),
                 "mount.options: unknown mount option \"sotf\"",

@@ -111,6 +111,13 @@ define_settings!(ServerSettings {
     #[arg(long = "write-cache", value_name = "SIZE", value_parser = stripefs_terminal::size::parse_size)]
     #[serde(deserialize_with = "stripefs_terminal::size::deserialize_size")]
     write_cache_bytes: Option<u64>,
+    /// An existing directory on a flash device, from which the targets confirm writes before their hard disks have them
+    #[arg(long, value_name = "DIR")]
+    flash_directory: Option<PathBuf>,
+    /// The most space that all targets together may use there [default: 256M for each]
+    #[arg(long = "flash-capacity", value_name = "SIZE", value_parser = stripefs_terminal::size::parse_size)]
+    #[serde(deserialize_with = "stripefs_terminal::size::deserialize_size")]
+    flash_capacity_bytes: Option<u64>,
     /// The pool that `setstripe -p` and `migrate -p` select
     #[arg(long, value_name = "NAME")]
     pool: Option<String>,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use stripefs_engine::{DiskOptions, DiskStore, OpenError, Store};
+use stripefs_engine::{DiskOptions, DiskStore, FlashOptions, OpenError, Store};
 use stripefs_protocol::Frame;
 use stripefs_protocol::metadata::ListRevokedNames;
 use stripefs_protocol::storage::StorageError;
@@ -40,16 +40,20 @@ const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 fn open_targets(
     directories: Vec<PathBuf>,
     options: DiskOptions,
+    flash: Option<FlashOptions>,
     pending: &mut PendingTargets,
 ) -> Result<Vec<(PathBuf, Arc<DiskStore>)>> {
     let results = pending.run_step(directories.clone(), move |directory| {
-        DiskStore::open_with_share(directory, options, count_sharing_targets(&directories, directory))
+        let target_count = count_sharing_targets(&directories, directory);
+        DiskStore::open_with_share(directory, options, target_count, flash.clone())
     });
     let has_intact_target = results.iter().any(|(_, result)| result.is_ok());
     let mut stores: Vec<(PathBuf, Arc<DiskStore>)> = Vec::new();
     for (directory, result) in results {
         match result {
-            Err(error @ (OpenError::Corrupt(_) | OpenError::Io(_))) if has_intact_target => {
+            Err(error @ (OpenError::Corrupt(_) | OpenError::Io(_) | OpenError::MissingFlash(_)))
+                if has_intact_target =>
+            {
                 tracing::error!(?directory, %error, "cannot open a target; starting without it");
             }
             result => {
@@ -184,7 +188,8 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 capacity_bytes: settings.capacity_bytes,
                 write_cache_bytes: settings.write_cache_bytes,
             };
-            let open = move || (open_targets(directories, disk_options, &mut pending), pending);
+            let flash = configuration.get_flash_options();
+            let open = move || (open_targets(directories, disk_options, flash, &mut pending), pending);
             let (opened, mut pending) = runtime.run_blocking(open).await;
             let mut targets = opened?;
             targets

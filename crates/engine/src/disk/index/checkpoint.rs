@@ -212,6 +212,7 @@ impl Engine {
             self.unindexed_operation_count.store(0, Ordering::Relaxed);
             drop(ledger);
             self.pipeline.recheck_admission();
+            self.destage_batches(totals.counter)?;
             self.write_changes(totals, changes, &replicas)
         })
         .map_err(io::Error::other)

@@ -4,7 +4,6 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use super::batch::write_watermark;
 use super::segment_file::SegmentFile;
 use super::writer::WrittenBatch;
 use crate::disk::Engine;
@@ -27,10 +26,11 @@ impl Engine {
 
     pub fn flush_batches(&self, batches: &[&WrittenBatch]) -> io::Result<()> {
         let Some(counter) = batches.last().map(|last| last.batch.header.counter) else { return Ok(()) };
-        let mut files: Vec<_> = batches.iter().map(|batch| batch.file.clone()).collect();
-        files.dedup_by(|left, right| Arc::ptr_eq(left, right));
-        self.flush_segments(&files, batches.iter().any(|batch| batch.is_file_new))?;
+        if !self.journal_batches(batches)? {
+            self.destager.add_batches(batches, 0);
+            self.destage_batches(counter)?;
+        }
         self.publish_durable_counter(counter);
-        write_watermark(&*self.watermark, self.nonce, counter)
+        Ok(())
     }
 }

@@ -302,7 +302,7 @@ impl Pipeline {
         }
         state.flush_start = Some(now);
         let probe_disk = || {
-            write_watermark(&*engine.watermark, engine.nonce, engine.get_durable_counter())?;
+            write_watermark(&*engine.watermark, engine.nonce, engine.destager.get_disk_counter())?;
             engine.watermark.flush_data()
         };
         // A failure admits the changes, which then get the error.

@@ -17,12 +17,14 @@ use super::segments::{LogPosition, MAX_POOL_SIZE, get_segment_name};
 use crate::disk::OpenError;
 use crate::disk::damage::DamageLog;
 use crate::disk::files::{Directory, File};
+use crate::disk::flash::MAX_UNDESTAGED_SEGMENT_COUNT;
 use crate::disk::index::Checkpoint;
 use crate::disk::space::compaction::MAX_PENDING_GROUP_COUNT;
 use crate::disk::space::preallocation::SPARE_SEGMENT_NAME;
 
 /// The most segment files that can exist after the last flushed one.
-const MAX_LATER_SEGMENT_COUNT: usize = 2 * MAX_WRITTEN_BATCH_COUNT + 1 + MAX_POOL_SIZE as usize;
+const MAX_LATER_SEGMENT_COUNT: usize =
+    MAX_UNDESTAGED_SEGMENT_COUNT + 2 * MAX_WRITTEN_BATCH_COUNT + 1 + MAX_POOL_SIZE as usize;
 const SCAN_CHUNK_BYTES: u64 = 1 << 20;
 
 struct LogReader<'a> {

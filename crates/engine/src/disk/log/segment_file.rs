@@ -113,6 +113,15 @@ impl SegmentFile {
         self.file.flush_data()
     }
 
+    pub fn is_direct(&self) -> bool {
+        self.buffer.is_some()
+    }
+
+    /// The file must not be direct.
+    pub fn read_into(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {
+        self.file.read_into(offset, length, buffer)
+    }
+
     pub fn get_flush_count(&self) -> u64 {
         self.flush_count.load(Ordering::Relaxed)
     }

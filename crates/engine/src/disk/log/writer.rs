@@ -51,6 +51,10 @@ impl HeadSegment {
     /// Returns whether writes have queued up behind the flushes of this segment.
     fn is_saturated(&self, engine: &Engine) -> bool {
         let Some(saturated_flush_bytes) = engine.limits.saturated_flush_bytes else { return false };
+        // Batches that wait for a destage are read from the page cache.
+        if engine.flash.is_active() {
+            return false;
+        }
         let flush_count = self.file.get_flush_count();
         // A server that lacks CPU time has short flushes, since its backlog is in the sockets. The last flush may be pending.
         self.large_blob_count > flush_count + 1
@@ -170,7 +174,7 @@ impl LogWriter {
         self.counter += 1;
         let header = BatchHeader {
             counter: self.counter,
-            durable_counter: engine.get_durable_counter(),
+            durable_counter: engine.destager.get_disk_counter(),
             length,
             allocated_bytes: head.compute_allocation(length),
             operations_length: encoded_operations.len() as u64,

@@ -2,10 +2,12 @@
 
 use rand::RngExt;
 
+use super::flash::recover_with_flash;
 use super::simulated_disk::{DiskImage, Event, NameChange};
 use super::workload::{ReplicaContents, Workload, read_contents};
 use super::*;
 use crate::MemoryStore;
+use crate::disk::flash::MARKER_NAME;
 use crate::disk::log::segments::FIRST_COPY_SEGMENT;
 use crate::disk::space::preallocation::SPARE_SEGMENT_NAME;
 
@@ -43,6 +45,8 @@ struct CrashTest {
     has_shards: bool,
     /// Otherwise the scheduling of the threads decides which segments are direct, if any.
     forces_direct_segments: bool,
+    /// Also checks the loss and the rollback of the flash at each crash.
+    has_flash: bool,
 }
 
 impl CrashTest {
@@ -52,7 +56,13 @@ impl CrashTest {
         disk.lock_state().events = Some(Vec::new());
         disk.lock_state().unflushed_prefix = self.unflushed_prefix;
         let threshold = if self.forces_direct_segments { 0 } else { SATURATED_FLUSH_BYTES };
-        let store = open_with_threshold(&disk, threshold).unwrap();
+        let store = if self.has_flash {
+            let flash = disk.connect_flash();
+            flash.lock_state().unflushed_prefix = self.unflushed_prefix;
+            recover_with_flash(&disk, &flash).unwrap()
+        } else {
+            open_with_threshold(&disk, threshold).unwrap()
+        };
         let create_acknowledgement = |states: &[State]| Acknowledgement {
             durable_counter: store.get_identity().durable_counter,
             event_count: disk.lock_state().events.as_ref().unwrap().len(),
@@ -62,7 +72,15 @@ impl CrashTest {
         let mut workload = Workload::new(self.seed, states.last().unwrap().1.take_snapshot());
         workload.has_shards = self.has_shards;
         for round in 1..=self.round_count {
-            workload.run_changes(&store, |model| states.push(capture_state(model)));
+            if round as u64 == 1 + self.seed % 2 {
+                store.engine.attach_flash().unwrap();
+            }
+            thread::scope(|scope| {
+                if round % 6 == 0 {
+                    scope.spawn(|| store.engine.destage_batches(u64::MAX).unwrap());
+                }
+                workload.run_changes(&store, |model| states.push(capture_state(model)));
+            });
             acknowledgements.push(create_acknowledgement(&states));
             workload.commit_entries(&store);
             states.push(capture_state(&workload.model));
@@ -96,14 +114,34 @@ impl CrashTest {
     fn check_crashes(self, mut image: DiskImage, states: Vec<State>) -> Result<Vec<Event>, String> {
         let history = self.record_history(image.clone(), states);
         let mut random = Workload::new(self.seed, MemoryStore::new(0)).random;
+        let mut old_flash = None;
         for (index, event) in history.events.iter().enumerate() {
             image.apply_event(event);
             let acknowledged =
                 history.acknowledgements.iter().rfind(|item| item.event_count <= index + 1).unwrap();
             // `None` is a crash of the process, which keeps the unflushed writes in the cache.
             let probability = [None, Some(0.0), Some(0.5), Some(0.9), Some(0.98)][random.random_range(0..5)];
-            let crashed =
+            let mut crashed =
                 probability.map_or(image.clone(), |probability| image.lose_power(&mut random, probability));
+            if self.has_flash {
+                // Only one of the devices may lose power.
+                match random.random_range(0..4) {
+                    0 => crashed.flash = image.flash.clone(),
+                    1 => crashed.flash = image.lose_power(&mut random, 0.5).flash,
+                    _ => {}
+                }
+                if random.random_bool(0.03) {
+                    old_flash = image.flash.clone();
+                }
+                let mut damaged = crashed.clone();
+                damaged.flash = old_flash.clone().filter(|_| random.random());
+                // Until the first recovery has finished, a rollback can precede all of `history`.
+                if acknowledged.event_count > 0 {
+                    check_flash_loss(&history, acknowledged, damaged).map_err(|error| {
+                        format!("seed {}, event {index}, without its flash: {error}", self.seed)
+                    })?;
+                }
+            }
             let states = check_recovery(&history, acknowledged, crashed.clone()).map_err(|error| {
                 format!("seed {}, event {index}, probability {probability:?}: {error}", self.seed)
             })?;
@@ -124,7 +162,7 @@ fn check_recovery<'a>(
     image: DiskImage,
 ) -> Result<&'a [State], String> {
     let disk = SimulatedDisk::from_image(image);
-    let store = open_without_maintenance(&disk).map_err(|error| error.to_string())?;
+    let store = recover_with_flash(&disk, &disk.connect_flash()).map_err(|error| error.to_string())?;
     let contents = read_contents(&store).map_err(|error| error.to_string())?;
     let states = &history.states[acknowledged.state_index..];
     let index = states.iter().position(|(expected, _)| *expected == contents);
@@ -134,6 +172,28 @@ fn check_recovery<'a>(
     }
     check_segment_files(&store, &disk)?;
     Ok(&states[..=index])
+}
+
+/// The target may return to an earlier state, but its counter must then reveal that.
+fn check_flash_loss(
+    history: &History,
+    acknowledged: &Acknowledgement,
+    image: DiskImage,
+) -> Result<(), String> {
+    let disk = SimulatedDisk::from_image(image);
+    let mut result = recover_with_flash(&disk, &disk.connect_flash());
+    if let Err(OpenError::MissingFlash(_)) = result {
+        disk.open_directory().remove_file(MARKER_NAME).unwrap();
+        result = recover_with_flash(&disk, &disk.connect_flash());
+    }
+    let store = result.map_err(|error| error.to_string())?;
+    let contents = read_contents(&store).map_err(|error| error.to_string())?;
+    let is_rolled_back = store.get_identity().durable_counter < acknowledged.durable_counter;
+    let states = &history.states[if is_rolled_back { 0 } else { acknowledged.state_index }..];
+    if states.iter().all(|(expected, _)| *expected != contents) {
+        return Err("the recovered state is no prefix, or is older than its counter shows".to_owned());
+    }
+    check_segment_files(&store, &disk)
 }
 
 /// A segment without a row in the index would never be reclaimed.
@@ -156,6 +216,7 @@ const CRASH_TEST: CrashTest = CrashTest {
     preallocates: false,
     has_shards: false,
     forces_direct_segments: false,
+    has_flash: false,
 };
 
 #[test]
@@ -207,6 +268,28 @@ fn a_crash_after_any_event_keeps_every_acknowledged_change_of_a_shard() {
 fn the_crash_check_fails_without_the_flush_of_the_log_or_of_the_copies() {
     for prefix in ["segment-0", "segment-1"] {
         let test = CrashTest { unflushed_prefix: Some(prefix), crashes_again: false, ..CRASH_TEST };
+        assert!(test.check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))]).is_err());
+    }
+}
+
+#[test]
+fn a_crash_of_the_disk_or_the_flash_loses_no_change_and_a_lost_flash_is_a_visible_rollback() {
+    let test = CrashTest { seed: 5, round_count: 60, has_shards: true, has_flash: true, ..CRASH_TEST };
+    let events = test.check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))]).unwrap();
+    let count_flash_bytes = |event: &Event| match event {
+        Event::OnFlash(event) if let Event::Write { bytes, .. } = &**event => bytes.len(),
+        _ => 0,
+    };
+    assert!(events.iter().map(count_flash_bytes).sum::<usize>() > 500_000, "the journal must be reused");
+    let is_recycling = |event: &Event| matches!(event, Event::ChangeName(NameChange::Rename(name, _)) if name.starts_with("segment-"));
+    assert!(events.iter().any(is_recycling), "segments must be reused");
+}
+
+#[test]
+fn the_crash_check_fails_without_the_flush_of_the_journal_or_of_a_destage() {
+    for prefix in ["journal", "segment-0"] {
+        let test =
+            CrashTest { unflushed_prefix: Some(prefix), has_flash: true, crashes_again: false, ..CRASH_TEST };
         assert!(test.check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))]).is_err());
     }
 }

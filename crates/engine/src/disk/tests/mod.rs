@@ -6,6 +6,7 @@ mod direct_writes;
 mod directory;
 mod evidence;
 mod failures;
+mod flash;
 mod formats;
 mod index_pages;
 mod model;

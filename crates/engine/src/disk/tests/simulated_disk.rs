@@ -29,6 +29,7 @@ pub enum Event {
     FlushData { inode: usize },
     ChangeName(NameChange),
     FlushNames,
+    OnFlash(Box<Event>),
 }
 
 #[derive(Clone, Default)]
@@ -61,6 +62,8 @@ pub struct DiskImage {
     names: BTreeMap<String, usize>,
     durable_names: BTreeMap<String, usize>,
     unflushed_names: Vec<NameChange>,
+    /// A second device, whose flushes are independent.
+    pub flash: Option<Box<DiskImage>>,
 }
 
 fn apply_name_change(names: &mut BTreeMap<String, usize>, change: &NameChange) {
@@ -95,6 +98,7 @@ impl DiskImage {
                 apply_name_change(&mut self.names, change);
                 self.unflushed_names.push(change.clone());
             }
+            Event::OnFlash(event) => self.flash.get_or_insert_default().apply_event(event),
             Event::FlushNames => {
                 (self.durable_names, self.unflushed_names) = (self.names.clone(), Vec::new())
             }
@@ -122,7 +126,8 @@ impl DiskImage {
             }
             inodes.insert(*number, Inode { cached: content.clone(), durable: content, ..Inode::default() });
         }
-        Self { inodes, durable_names: names.clone(), names, unflushed_names: Vec::new() }
+        let flash = self.flash.as_ref().map(|flash| Box::new(flash.lose_power(random, probability)));
+        Self { inodes, durable_names: names.clone(), names, unflushed_names: Vec::new(), flash }
     }
 
     pub fn list_files(&self, prefix: &str) -> Vec<(String, Arc<Vec<u8>>)> {
@@ -153,6 +158,8 @@ pub struct DiskState {
     pub image: DiskImage,
     /// `Some` records the events.
     pub events: Option<Vec<Event>>,
+    /// The disk whose flash this is. It records the events of both in one order.
+    owner: Option<Arc<SimulatedDisk>>,
     pub fails_writes: bool,
     pub fails_reads: bool,
     pub is_uncached: bool,
@@ -180,6 +187,9 @@ impl DiskState {
 
     fn apply_event(&mut self, event: Event) {
         self.image.apply_event(&event);
+        if let Some(owner) = &self.owner {
+            return owner.lock_state().apply_event(Event::OnFlash(Box::new(event)));
+        }
         if let Some(events) = &mut self.events {
             events.push(event);
         }
@@ -207,6 +217,13 @@ impl SimulatedDisk {
     /// Returns the disk as a crash of the process would leave it.
     pub fn copy_disk(&self) -> Arc<Self> {
         Self::from_image(self.lock_state().image.clone())
+    }
+
+    /// Returns the device of [`DiskImage::flash`].
+    pub fn connect_flash(self: &Arc<Self>) -> Arc<Self> {
+        let flash = Self::from_image(*self.lock_state().image.flash.clone().unwrap_or_default());
+        flash.lock_state().owner = Some(self.clone());
+        flash
     }
 
     pub fn open_directory(self: &Arc<Self>) -> Arc<dyn Directory> {

@@ -98,6 +98,12 @@ pub struct LocalServerArguments {
     /// The most space that each new target may use [default: its file system]
     #[arg(long, value_name = "SIZE", value_parser = stripefs_terminal::size::parse_size)]
     capacity: Option<u64>,
+    /// A directory on a flash device for the journals of all new targets
+    #[arg(long, value_name = "DIR", value_parser = |text: &str| std::path::absolute(text))]
+    flash_directory: Option<PathBuf>,
+    /// The most space that each new server may use there [default: 256M for each target]
+    #[arg(long, value_name = "SIZE", value_parser = stripefs_terminal::size::parse_size, requires = "flash_directory")]
+    flash_capacity: Option<u64>,
     /// The failure domain of all new storage servers [default: one for each]
     #[arg(long, value_name = "NAME")]
     failure_domain: Option<String>,
@@ -114,6 +120,8 @@ impl From<LocalServerArguments> for ServerOptions {
         Self {
             target_count: arguments.targets.get(),
             capacity_bytes: arguments.capacity,
+            flash_directory: arguments.flash_directory,
+            flash_capacity_bytes: arguments.flash_capacity,
             failure_domain: arguments.failure_domain,
             pool: arguments.pool,
             bandwidth_limit: arguments.bandwidth_limit,

@@ -57,6 +57,9 @@ pub enum JoinCommand {
     Server {
         #[command(flatten)]
         server: ServerSettings,
+        /// Remove the flash directory from the configuration; the server must then stop cleanly once
+        #[arg(long, conflicts_with_all = ["flash_directory", "flash_capacity_bytes"])]
+        no_flash: bool,
         #[command(flatten)]
         join: JoinArguments,
     },
@@ -187,17 +190,27 @@ fn join_metadata(mut installation: Installation, settings: MetadataSettings, is_
     installation.print_next_step("stripefs-metadata", "metadata run")
 }
 
-fn join_server(mut installation: Installation, settings: ServerSettings) -> Result<()> {
+fn join_server(mut installation: Installation, settings: ServerSettings, removes_flash: bool) -> Result<()> {
     let (configuration, name) = (&mut installation.configuration, installation.credential.get_name());
     let previous = configuration.server.targets.clone();
+    let sets_flash = settings.flash_directory.is_some();
     configuration.server.apply_overrides(settings);
     configuration.resolve_paths(Path::new("."))?;
     let server = &mut configuration.server;
+    if removes_flash {
+        (server.flash_directory, server.flash_capacity_bytes) = (None, None);
+    }
+    let flash_directory = server.flash_directory.clone();
+    ensure!(
+        flash_directory.is_some() || server.flash_capacity_bytes.is_none(),
+        "--flash-directory is missing"
+    );
     let address = server.address.get_or_insert_with(|| format!("{name}:{DEFAULT_SERVER_PORT}")).clone();
     let targets = server.targets.clone();
     ensure!(!targets.is_empty(), "--target is missing");
     configuration.validate_settings()?;
     installation.check_address(&address)?;
+    flash_directory.iter().filter(|_| sets_flash).try_for_each(|path| installation.check_new_disk(path))?;
     installation.install(&previous, &targets)?;
     installation.print_next_step("stripefs-server", "server run")
 }
@@ -227,8 +240,8 @@ impl JoinCommand {
             Self::Metadata { new_cluster, metadata, join } => {
                 join_metadata(Installation::prepare(selector, join, &[Role::Server])?, metadata, new_cluster)
             }
-            Self::Server { server, join } => {
-                join_server(Installation::prepare(selector, join, &[Role::Server])?, server)
+            Self::Server { server, no_flash, join } => {
+                join_server(Installation::prepare(selector, join, &[Role::Server])?, server, no_flash)
             }
             Self::Client { mount, join } => join_client(
                 Installation::prepare(selector, join, &[Role::Client, Role::Administrator])?,

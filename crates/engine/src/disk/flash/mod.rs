@@ -1,0 +1,241 @@
+//! A journal on flash, which confirms the log's batches before the disk has flushed them. See `journal/flash.md`.
+//!
+//! Batches are written to the disk's page cache as always. A flush copies them to the journal, and a later *destage*
+//! flushes many of them at once. The disk alone is always a valid older state of the target: its checkpoints, its watermark
+//! and its batch headers refer only to destaged batches.
+
+mod binding;
+mod destage;
+mod journal;
+
+use std::io;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use stripefs_protocol::flash::{FlashState, FlashStatus};
+use stripefs_protocol::metadata::DiskLabel;
+
+use self::binding::{Binding, create_marker, remove_marker};
+pub use self::binding::{FlashDevice, FlashOptions, MARKER_NAME, recover_from_flash};
+pub use self::destage::{Destager, MAX_UNDESTAGED_SEGMENT_COUNT};
+use self::journal::{Journal, LogRange};
+use super::calibration::MIN_SLOW_FLUSH_DURATION;
+use super::log::writer::WrittenBatch;
+use super::maintenance::Signal;
+use super::{Engine, slot_file};
+
+/// The journal holds at most what the disk writes in this time, since a flush that bypasses it waits for all of that.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(1);
+/// Bounds what a lost flash device takes with it.
+const MAX_DESTAGE_DELAY: Duration = Duration::from_secs(1);
+const MAX_LABEL_DELAY: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// A flash device that was slower than the disk is bypassed for this many times as long as it took.
+const SLOW_FLASH_PAUSE_FACTOR: u32 = 8;
+
+struct Attachment {
+    binding: Binding,
+    pause_end: Instant,
+    /// When the label on the disk fell behind the one on flash.
+    label_change_time: Option<Instant>,
+}
+
+pub(super) struct Flash {
+    pub device: Option<FlashDevice>,
+    /// `Some` while the disk has the marker. Locked during each write to flash, and before the destager's lock.
+    attachment: Mutex<Option<Attachment>>,
+    status: Mutex<FlashStatus>,
+    pub signal: Signal,
+}
+
+impl Flash {
+    pub fn new(device: Option<FlashDevice>) -> Self {
+        Self { device, attachment: Mutex::default(), status: Mutex::default(), signal: Signal::default() }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.device.is_some() && self.status.lock().state == FlashState::Active
+    }
+
+    fn record_failure(&self, disk: u128, error: &io::Error) {
+        let previous = std::mem::replace(&mut self.status.lock().state, FlashState::Failed);
+        if previous != FlashState::Failed {
+            tracing::error!(disk, %error, "the flash directory has failed; the target continues without it");
+        }
+    }
+}
+
+fn list_ranges<'a>(batches: &[&'a WrittenBatch]) -> Vec<(LogRange, &'a WrittenBatch)> {
+    let groups = batches.chunk_by(|left, right| left.batch.position.segment == right.batch.position.segment);
+    let create_range = |group: &[&'a WrittenBatch]| {
+        let length = group.iter().map(|written| written.batch.header.length).sum();
+        (LogRange { start: group[0].batch.position, length }, group[0])
+    };
+    groups.map(create_range).collect()
+}
+
+impl Engine {
+    pub fn get_flash_status(&self) -> Option<FlashStatus> {
+        self.flash.device.as_ref()?;
+        let pending_bytes = self.destager.get_pending_bytes();
+        Some(FlashStatus { pending_bytes, ..*self.flash.status.lock() })
+    }
+
+    /// Starts to use the flash device. Fails only with an error of the disk.
+    pub fn attach_flash(&self) -> io::Result<()> {
+        let Some(device) = &self.flash.device else { return Ok(()) };
+        let binding = Binding::create_files(device, self.disk, self.nonce);
+        let mut attachment = self.flash.attachment.lock();
+        let write_label = |binding: Binding| {
+            slot_file::write_value(&*binding.label_file, &self.label.get_label()).map(|()| binding)
+        };
+        match binding.and_then(write_label) {
+            Ok(binding) => {
+                create_marker(&*self.directory)?;
+                let mut status = self.flash.status.lock();
+                (status.state, status.capacity_bytes) = (FlashState::Active, binding.journal.capacity_bytes);
+                tracing::info!(disk = self.disk, status.capacity_bytes, "using a journal on flash");
+                *attachment =
+                    Some(Attachment { binding, pause_end: Instant::now(), label_change_time: None });
+            }
+            Err(error) => self.flash.record_failure(self.disk, &error),
+        }
+        Ok(())
+    }
+
+    /// Makes the disk complete by itself.
+    fn release_attachment(&self, attachment: &mut Option<Attachment>) -> io::Result<()> {
+        let Some(Attachment { binding, .. }) = attachment.take() else { return Ok(()) };
+        self.destage_batches(u64::MAX)?;
+        self.label.save_label()?;
+        remove_marker(&*self.directory)?;
+        binding.remove_files();
+        Ok(())
+    }
+
+    /// Follows the last batch. A failed target keeps its journal for the next start.
+    pub fn detach_flash(&self) {
+        _ = self.run_critical_io(|| self.release_attachment(&mut self.flash.attachment.lock()));
+    }
+
+    /// Nothing is lost, since the page cache has all that the journal has.
+    fn abandon_flash(&self, attachment: &mut Option<Attachment>, error: &io::Error) -> io::Result<()> {
+        // Under the lock, so that no label goes to the disk alone while the marker may remain.
+        let result = self.run_critical_io(|| self.release_attachment(attachment));
+        self.flash.record_failure(self.disk, error);
+        result.map_err(io::Error::other)
+    }
+
+    /// Returns how many bytes of the journal may wait for a destage.
+    fn compute_backlog_limit(&self, capacity_bytes: u64) -> u64 {
+        match self.get_disk_costs().compute_transfer_bytes(MAX_BACKLOG_DURATION) {
+            0 => capacity_bytes,
+            bytes => bytes.min(capacity_bytes),
+        }
+    }
+
+    /// Makes `batches` durable on flash, unless it returns `false`.
+    pub fn journal_batches(&self, batches: &[&WrittenBatch]) -> io::Result<bool> {
+        if !self.flash.is_active() {
+            return Ok(false);
+        }
+        let mut guard = self.flash.attachment.lock();
+        let Some(Attachment { binding: Binding { journal, .. }, pause_end, .. }) = &mut *guard else {
+            return Ok(false);
+        };
+        let (ranges, costs) = (list_ranges(batches), self.get_disk_costs());
+        let log_bytes: u64 = ranges.iter().map(|(range, _)| range.length).sum();
+        let required_bytes = Journal::compute_required_bytes(ranges.iter().map(|(range, _)| range));
+        let limit_bytes = self.compute_backlog_limit(journal.capacity_bytes);
+        // The disk spends little more on such a flush than on its transfer, so flash would only wear.
+        let is_large =
+            (1..=log_bytes).contains(&costs.compute_transfer_bytes(costs.compute_flush_interval() / 2));
+        if is_large
+            || Instant::now() < *pause_end
+            || batches.iter().any(|written| written.file.is_direct())
+            || !self.destager.wait_for_space(required_bytes, limit_bytes)
+        {
+            self.flash.status.lock().bypassed_bytes += log_bytes;
+            return Ok(false);
+        }
+
+        let (start_time, previous_bytes) = (Instant::now(), journal.appended_bytes);
+        let append_range = |(range, written): &(LogRange, &WrittenBatch)| {
+            journal
+                .append_range(range, |offset, length, buffer| written.file.read_into(offset, length, buffer))
+        };
+        if let Err(error) = ranges.iter().try_for_each(append_range).and_then(|()| journal.flush_records()) {
+            return self.abandon_flash(&mut guard, &error).map(|()| false);
+        }
+        let duration = start_time.elapsed();
+        let excess_duration = duration.saturating_sub(costs.append_latency.max(MIN_SLOW_FLUSH_DURATION));
+        if !excess_duration.is_zero() && costs.compute_transfer_bytes(excess_duration) >= log_bytes {
+            *pause_end = Instant::now() + SLOW_FLASH_PAUSE_FACTOR * duration;
+        }
+        self.flash.status.lock().written_bytes += log_bytes;
+        self.destager.add_batches(batches, journal.appended_bytes - previous_bytes);
+        if self.destager.is_destage_due(limit_bytes, MAX_DESTAGE_DELAY) {
+            self.flash.signal.notify_thread();
+        }
+        Ok(true)
+    }
+
+    /// With flash, the disk gets the label within `MAX_LABEL_DELAY`, and at once if it lists another process.
+    pub fn write_label(&self, label: DiskLabel) -> io::Result<()> {
+        if self.flash.device.is_none() {
+            return self.label.write_label(label);
+        }
+        let mut guard = self.flash.attachment.lock();
+        self.check_health().map_err(io::Error::other)?;
+        if let Some(attachment) = &mut *guard {
+            match slot_file::write_value(&*attachment.binding.label_file, &label) {
+                Ok(()) if label.incarnations == self.label.get_label().incarnations => {
+                    attachment.label_change_time.get_or_insert_with(Instant::now);
+                    self.label.set_label(label);
+                    return Ok(());
+                }
+                Ok(()) => {}
+                Err(error) => self.abandon_flash(&mut guard, &error)?,
+            }
+        }
+        self.label.write_label(label)
+    }
+
+    fn destage_label(&self) -> io::Result<()> {
+        // A flash device that hangs must not keep the batches from the disk.
+        let take_change = |attachment: &mut Attachment| {
+            attachment.label_change_time.take_if(|time| time.elapsed() >= MAX_LABEL_DELAY)
+        };
+        let change_time = self.flash.attachment.try_lock().and_then(|mut guard| take_change(guard.as_mut()?));
+        change_time.map_or(Ok(()), |_| self.label.save_label())
+    }
+
+    /// Makes no attempt to attach the flash device before `attempt_time`.
+    pub fn run_flash_tick(&self, attempt_time: &mut Instant) -> io::Result<()> {
+        if self.flash.is_active() {
+            let limit_bytes = self.compute_backlog_limit(self.flash.status.lock().capacity_bytes);
+            if self.destager.is_destage_due(limit_bytes, MAX_DESTAGE_DELAY) {
+                self.destage_batches(u64::MAX)?;
+                self.flash.signal.notify_thread();
+            }
+            *attempt_time = Instant::now() + RETRY_INTERVAL;
+            return self.destage_label();
+        }
+        // The previous release would ignore the marker. A clone that is refused must not replace the journal.
+        let may_attach = self.superblock.get_version().is_current()
+            && !self.is_reclamation_deferred.load(Ordering::Acquire);
+        if may_attach && Instant::now() >= *attempt_time {
+            self.attach_flash()?;
+            *attempt_time = Instant::now() + RETRY_INTERVAL;
+        }
+        Ok(())
+    }
+
+    pub fn run_destages(&self) {
+        let mut attempt_time = Instant::now();
+        while self.flash.signal.wait_for_tick()
+            && self.run_critical_io(|| self.run_flash_tick(&mut attempt_time)).is_ok()
+        {}
+    }
+}

@@ -1,0 +1,187 @@
+//! A target with a journal on flash. `crashes.rs` has its power losses.
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use stripefs_protocol::flash::FlashState;
+use stripefs_protocol::metadata::{DiskHealth, DiskLabel};
+
+use super::simulated_disk::DiskImage;
+use super::*;
+use crate::DiskCosts;
+use crate::disk::flash::{FlashDevice, MARKER_NAME};
+
+/// Leaves a journal of 96 KiB, which the workloads overwrite many times.
+const FLASH_BYTES: u64 = 112 << 10;
+/// Flushes from 40 KB on bypass the journal, and no write to flash counts as slow.
+const DISK_COSTS: DiskCosts = DiskCosts {
+    append_latency: Duration::from_secs(3600),
+    overwrite_latency: Duration::from_secs(3600),
+    bytes_per_second: 320_000,
+};
+
+/// Opens a store that does not use `flash` yet.
+pub fn recover_with_flash(
+    disk: &Arc<SimulatedDisk>,
+    flash: &Arc<SimulatedDisk>,
+) -> Result<DiskStore, OpenError> {
+    let flash = flash.clone();
+    let device = FlashDevice {
+        open_directory: Box::new(move |_| Ok(flash.open_directory())),
+        capacity_bytes: FLASH_BYTES,
+    };
+    let engine = Engine::recover_with_flash(disk.open_directory(), &SMALL_CAPACITY, Some(device))?;
+    *engine.disk_costs.lock() = DISK_COSTS;
+    Ok(DiskStore::start_log(engine)?)
+}
+
+/// Returns the disk, its flash, and a store with one replica that destages only when it must.
+fn create_store() -> (Arc<SimulatedDisk>, Arc<SimulatedDisk>, DiskStore) {
+    let disk = SimulatedDisk::from_image(DiskImage::default());
+    let flash = disk.connect_flash();
+    let store = recover_with_flash(&disk, &flash).unwrap();
+    create_replica(&store, REPLICA);
+    store.engine.attach_flash().unwrap();
+    (disk, flash, store)
+}
+
+fn lose_power(disk: &SimulatedDisk) -> Arc<SimulatedDisk> {
+    SimulatedDisk::from_image(disk.lock_state().image.lose_power(&mut StdRng::seed_from_u64(0), 0.0))
+}
+
+fn has_marker(disk: &Arc<SimulatedDisk>) -> bool {
+    disk.open_directory().open_file(MARKER_NAME).unwrap().is_some()
+}
+
+fn count_entries(store: &DiskStore) -> u64 {
+    let state = store.load_replica(REPLICA).unwrap();
+    state.committed.sequence.0 + state.tail.len() as u64
+}
+
+#[test]
+fn small_changes_complete_while_the_disk_hangs_and_the_target_then_counts_as_stalled() {
+    let (disk, _flash, store) = create_store();
+    let gate = disk.flush_gate.write();
+    write_range(&store, REPLICA, 1, 0..1000);
+    thread::scope(|scope| {
+        scope.spawn(|| store.engine.destage_batches(u64::MAX).unwrap());
+        wait_until("the destage counts as a stall", || store.get_health() == DiskHealth::Stalled);
+        write_range(&store, REPLICA, 2, 1000..2000);
+        drop(gate);
+    });
+    assert_eq!(store.get_health(), DiskHealth::Healthy);
+    let crashed = lose_power(&disk);
+    assert_eq!(count_entries(&recover_with_flash(&crashed, &crashed.connect_flash()).unwrap()), 2);
+}
+
+#[test]
+fn a_large_flush_bypasses_the_journal_and_releases_it() {
+    let (_disk, _flash, store) = create_store();
+    write_range(&store, REPLICA, 1, 0..1000);
+    let before = store.get_flash_status().unwrap();
+    assert!(before.pending_bytes > 0 && before.written_bytes > 0 && before.bypassed_bytes == 0, "{before:?}");
+    write_range(&store, REPLICA, 2, 0..50_000);
+    let after = store.get_flash_status().unwrap();
+    assert_eq!((after.pending_bytes, after.written_bytes), (0, before.written_bytes));
+    assert!(after.bypassed_bytes > 50_000);
+}
+
+#[test]
+fn a_flash_device_that_fails_or_is_full_loses_nothing_and_can_return() {
+    for fault_index in 0..3 {
+        let (disk, flash, store) = create_store();
+        write_range(&store, REPLICA, 1, 0..1000);
+        let set_fault = |is_set| {
+            let state = &mut *flash.lock_state();
+            *[&mut state.fails_writes, &mut state.fails_flushes, &mut state.is_full][fault_index] = is_set;
+        };
+        set_fault(true);
+        write_range(&store, REPLICA, 2, 1000..2000);
+        store.engine.attach_flash().unwrap();
+        assert_eq!(store.get_flash_status().unwrap().state, FlashState::Failed);
+        assert_eq!(store.get_health(), DiskHealth::Healthy);
+        assert_eq!(count_entries(&open_without_maintenance(&lose_power(&disk)).unwrap()), 2);
+
+        set_fault(false);
+        store.engine.attach_flash().unwrap();
+        write_range(&store, REPLICA, 3, 2000..3000);
+        assert!(store.get_flash_status().unwrap().pending_bytes > 0);
+        let crashed = lose_power(&disk);
+        assert_eq!(count_entries(&recover_with_flash(&crashed, &crashed.connect_flash()).unwrap()), 3);
+    }
+}
+
+#[test]
+fn a_failed_destage_fails_the_target_and_keeps_the_journal() {
+    let (disk, _flash, store) = create_store();
+    write_range(&store, REPLICA, 1, 0..1000);
+    disk.lock_state().fails_flushes = true;
+    assert!(store.engine.write_checkpoint().is_err());
+    disk.lock_state().fails_flushes = false;
+    assert_eq!(store.get_health(), DiskHealth::Failed);
+    drop(store);
+    for disk in [lose_power(&disk), disk] {
+        assert_eq!(count_entries(&recover_with_flash(&disk, &disk.connect_flash()).unwrap()), 1);
+    }
+}
+
+#[test]
+fn a_crashed_target_refuses_any_other_flash_and_still_opens_with_its_own() {
+    let (disk, _flash, store) = create_store();
+    let (earlier_start, (other_target, ..)) = (disk.copy_disk(), create_store());
+    drop(store);
+    let store = recover_with_flash(&disk, &disk.connect_flash()).unwrap();
+    store.engine.attach_flash().unwrap();
+    write_range(&store, REPLICA, 1, 0..1000);
+    let (crashed, other_running) = (lose_power(&disk), create_store());
+    let truncated = crashed.copy_disk().connect_flash();
+    truncated.open_directory().create_file("journal").unwrap().set_length(4096).unwrap();
+
+    assert!(matches!(open_without_maintenance(&crashed), Err(OpenError::MissingFlash(_))));
+    for flash in [earlier_start.connect_flash(), other_target.connect_flash(), other_running.1, truncated] {
+        assert!(matches!(recover_with_flash(&crashed, &flash), Err(OpenError::MissingFlash(_))));
+    }
+    let result = recover_with_flash(&earlier_start, &crashed.connect_flash());
+    assert!(matches!(result, Err(OpenError::MissingFlash(_))), "the disk is older than the flash");
+    assert_eq!(count_entries(&recover_with_flash(&crashed, &crashed.connect_flash()).unwrap()), 1);
+}
+
+#[test]
+fn a_stopped_target_needs_no_flash_and_leaves_no_file_there() {
+    let (disk, flash, store) = create_store();
+    write_range(&store, REPLICA, 1, 0..1000);
+    let label = DiskLabel { last_epoch: Epoch(5), ..DiskLabel::default() };
+    store.write_label(label.clone()).unwrap();
+    drop(store);
+    assert_eq!(flash.open_directory().list_names(9).unwrap(), [""; 0]);
+    let store = open_without_maintenance(&lose_power(&disk)).unwrap();
+    assert_eq!((count_entries(&store), store.get_label()), (1, label));
+}
+
+#[test]
+fn a_label_survives_on_flash_and_a_new_process_is_listed_on_the_disk_at_once() {
+    let (disk, _flash, store) = create_store();
+    let first = DiskLabel { incarnations: vec![1], ..DiskLabel::default() };
+    let second = DiskLabel { last_epoch: Epoch(5), ..first.clone() };
+    store.write_label(first.clone()).unwrap();
+    store.write_label(second.clone()).unwrap();
+    let (intact, without_flash) = (lose_power(&disk), lose_power(&disk));
+    assert_eq!(recover_with_flash(&intact, &intact.connect_flash()).unwrap().get_label(), second);
+    without_flash.open_directory().remove_file(MARKER_NAME).unwrap();
+    assert_eq!(open_without_maintenance(&without_flash).unwrap().get_label(), first);
+}
+
+#[test]
+fn flash_is_used_only_after_the_finalization_and_the_registration() {
+    for is_finalized in [false, true] {
+        let disk = SimulatedDisk::from_image(DiskImage::default());
+        let store = recover_with_flash(&disk, &disk.connect_flash()).unwrap();
+        store.engine.is_reclamation_deferred.store(is_finalized, std::sync::atomic::Ordering::Release);
+        is_finalized.then(|| store.raise_format_version().unwrap());
+        store.engine.run_flash_tick(&mut Instant::now()).unwrap();
+        assert!(!has_marker(&disk));
+        store.raise_format_version().unwrap();
+        store.start_reclamation();
+        store.engine.run_flash_tick(&mut Instant::now()).unwrap();
+        assert!(has_marker(&disk));
+    }
+}

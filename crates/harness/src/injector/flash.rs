@@ -1,0 +1,69 @@
+//! Faults of a storage server's flash directory.
+
+use std::path::PathBuf;
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use stripefs_local::{LocalCluster, NodeName};
+
+use super::{EXPOSURE_DURATION, FaultKind, Injector, empty_directory, restore_copies};
+use crate::history::get_unix_time;
+
+pub const FLASH_DIRECTORY_NAME: &str = "flash";
+const MARKER_NAME: &str = "needs-flash";
+
+pub fn find_flash_directory(cluster: &LocalCluster, node: NodeName) -> Option<PathBuf> {
+    Some(cluster.get_node_directory(node).join(FLASH_DIRECTORY_NAME)).filter(|path| path.exists())
+}
+
+impl Injector<'_> {
+    /// Without the power cut, the disk's page cache would still have all that the flash has lost.
+    fn stop_abruptly(&self, node: NodeName) -> Result<()> {
+        self.cluster.kill_node(node)?;
+        self.cut_power(&[node])
+    }
+
+    /// Follows the procedure in docs/operator/flash.md.
+    fn accept_flash_loss(&self, node: NodeName) -> Result<()> {
+        for target in fs::read_dir(self.cluster.get_data_directory(node))? {
+            let marker = target?.path().join(MARKER_NAME);
+            if marker.exists() {
+                ensure!(self.cluster.start_node(node).is_err(), "{node} has started without its flash");
+                fs::remove_file(marker)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn run_flash_fault(&mut self, kind: FaultKind, node: NodeName) -> Result<()> {
+        let directory = find_flash_directory(self.cluster, node).context("no flash directory")?;
+        let start = get_unix_time();
+        match kind {
+            FaultKind::LoseFlash => {
+                self.stop_abruptly(node)?;
+                empty_directory(&directory)?;
+                self.accept_flash_loss(node)?;
+            }
+            FaultKind::RollBackFlash => {
+                let directories = [directory];
+                self.save_copies(node, &directories)?;
+                self.stop_abruptly(node)?;
+                restore_copies(&directories)?;
+            }
+            FaultKind::StallFlash => {
+                self.flash_disks[&node].set_frozen(true)?;
+                thread::sleep(EXPOSURE_DURATION);
+                self.flash_disks[&node].set_frozen(false)?;
+                return self.record_fault(kind, &[node], start);
+            }
+            FaultKind::FailFlash => {
+                self.flash_disks[&node].shut_down()?;
+                thread::sleep(EXPOSURE_DURATION);
+                self.stop_abruptly(node)?;
+            }
+            _ => unreachable!("{kind:?} is no fault of flash"),
+        }
+        self.cluster.start_node(node)?;
+        self.record_fault(kind, &[node], start)
+    }
+}
