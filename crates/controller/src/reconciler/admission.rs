@@ -1,6 +1,6 @@
 //! Admits each kind of background work, holds a migration while it is paused, and reports why work waits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stripefs_controller_state::command::file::FileChange;
@@ -9,13 +9,13 @@ use stripefs_controller_state::command::shard::ShardChange;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::activate::is_copying;
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, RunningMigration};
-use stripefs_layout::{MigrationId, ServerId, TargetId};
+use stripefs_layout::{MigrationId, ReplicaId, ServerId, TargetId};
 use stripefs_planning::moves::{MovePlan, is_small_file};
 use stripefs_protocol::metadata::WaitReason;
 use stripefs_protocol::storage::CopyPriority;
 
 use super::{Action, Reconciler, Step};
-use crate::scheduler::slots::SlotRequest;
+use crate::scheduler::slots::{Load, SlotRequest};
 
 const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -30,6 +30,12 @@ pub enum WorkKind {
     Restore,
     /// Admitted until the file's shard repairs have ended, so that files regain their redundancy one after another.
     Repair,
+    /// One call that repairs a member, so that a short catch-up does not wait for the end of a rebuild.
+    CatchUp(ReplicaId),
+    /// The calls of a seal, failover or other new epoch or generation for which no request waits.
+    Configuration,
+    /// The sweeps of the file's shards.
+    Sweep,
 }
 
 enum Admission {
@@ -76,11 +82,35 @@ impl Admissions {
     /// Asks for the slots and the admission rate. [`Self::record_result`] gets the answer.
     pub(super) fn request_slots(&mut self, step: &mut Step, kind: WorkKind, request: SlotRequest) {
         let priority = request.priority;
-        // While a large file that is being written waits, it adds to the bytes that must move.
-        let is_paced = priority >= CopyPriority::Drain && (request.is_small() || !step.has_writers);
-        let is_deferrable = kind != WorkKind::Restore;
+        let is_paced = priority >= CopyPriority::Drain
+            && match request.load {
+                // While a large file that is being written waits, it adds to the bytes that must move.
+                Load::LargeCopy => !step.has_writers,
+                Load::SmallCopy { .. } => true,
+                // Programs cause this work, so it must keep up with them.
+                Load::Configuration | Load::Listing { .. } => false,
+            };
+        let is_deferrable =
+            !matches!(kind, WorkKind::Restore | WorkKind::CatchUp(_) | WorkKind::Configuration);
         step.actions.push(Action::RequestSlots { kind, request, is_paced, is_deferrable });
         self.0.insert(kind, Admission::Waiting { priority, reason: WaitReason::Queue });
+    }
+
+    /// Holds or awaits the slots of `request`, and returns whether `kind` may start calls. Without targets it needs none.
+    pub(super) fn admit_work(&mut self, step: &mut Step, kind: WorkKind, request: SlotRequest) -> bool {
+        if request.targets.is_empty() {
+            self.release_slots(kind);
+            return true;
+        }
+        if self.needs_request(kind, request.priority) {
+            self.request_slots(step, kind, request);
+        }
+        self.is_admitted(kind)
+    }
+
+    /// Releases the slots of each [`WorkKind::CatchUp`] whose replica is not in `replicas`.
+    pub(super) fn retain_catch_ups(&mut self, replicas: &BTreeSet<ReplicaId>) {
+        self.0.retain(|kind, _| !matches!(kind, WorkKind::CatchUp(replica) if !replicas.contains(replica)));
     }
 
     /// Counts work that is already running, even if its targets have no free slot.
@@ -111,7 +141,11 @@ pub fn build_request(
     SlotRequest {
         targets: targets.collect(),
         priority,
-        small_size: is_small_file(record).then_some(record.stored_bytes),
+        load: if is_small_file(record) {
+            Load::SmallCopy { size: record.stored_bytes }
+        } else {
+            Load::LargeCopy
+        },
     }
 }
 

@@ -22,7 +22,7 @@ use super::admission::{WorkKind, build_request};
 use super::{Action, Event, Reconciler, Step};
 use crate::archive::job::Job;
 use crate::conditions::Condition;
-use crate::scheduler::slots::SlotRequest;
+use crate::scheduler::slots::{Load, SlotRequest};
 
 /// A job that cannot proceed holds no slots for this long.
 const JOB_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -241,7 +241,10 @@ impl Reconciler {
             let request = SlotRequest {
                 targets: record.list_current_objects().map(|object| object.get_primary().target).collect(),
                 priority,
-                small_size: Some(record.estimate_fill_bytes()).filter(|&size| size <= SMALL_RESTORE_BYTES),
+                load: match record.estimate_fill_bytes() {
+                    size @ ..=SMALL_RESTORE_BYTES => Load::SmallCopy { size },
+                    _ => Load::LargeCopy,
+                },
             };
             admissions.request_slots(step, WorkKind::Restore, request);
         }

@@ -1,5 +1,6 @@
 //! Keeps the copies running that repair members and fill migration destinations.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
@@ -9,8 +10,9 @@ use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::copy_progress::CopyProgress;
 use stripefs_planning::moves::is_small_file;
 use stripefs_protocol::storage::{CatchUp, CatchUpStatus, CopyPriority, StorageError};
-use stripefs_rpc::{CallError, Lane};
+use stripefs_rpc::CallError;
 
+use super::admission::{WorkKind, build_request};
 use super::failure_reports::FailureKind;
 use super::{Backoff, CallResult, Event, ObjectTracker, Reconciler, Step};
 
@@ -18,7 +20,9 @@ use super::{Backoff, CallResult, Event, ObjectTracker, Reconciler, Step};
 pub const CALL_DURATION: Duration = Duration::from_millis(500);
 /// A destination that is ready renews its subscription at this interval until the others are ready too.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
-const SIZE_QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// The delay grows while the size stays the same, so that idle open files add little load to an outage.
+const SIZE_QUERY_BACKOFF: stripefs_flow::Backoff =
+    stripefs_flow::Backoff::new(Duration::from_secs(1), Duration::from_secs(32));
 /// After this many consecutive failures to reach each other, a destination is given up.
 const MAX_UNREACHABLE_COUNT: u32 = 3;
 const MAX_FRUITLESS_PASS_COUNT: u32 = 3;
@@ -45,6 +49,7 @@ pub struct CopyState {
     /// The call in flight has no sources, and only asks for `stored_bytes`.
     is_size_query: bool,
     next_size_query: BootTime,
+    unchanged_size_count: u32,
     has_all_sources: bool,
     /// `CatchUp::stores_damage` of the call in flight, and of the last one that has ended.
     stores_damage: bool,
@@ -136,7 +141,7 @@ fn start_size_query(
         return;
     }
     (copy.is_in_flight, copy.is_size_query, copy.next_size_query) =
-        (true, true, step.now + SIZE_QUERY_INTERVAL);
+        (true, true, step.now + SIZE_QUERY_BACKOFF.get_delay(copy.unchanged_size_count));
     tracker.configure.is_requested |= !is_first;
     let call = CatchUp {
         destination: step.cluster.get_location(replica),
@@ -183,8 +188,9 @@ impl Reconciler {
             (limit.saturating_mul(copy_count.min(copying_count).max(1) as u64) / copying_count.max(1) as u64)
                 .max(1)
         });
+        let mut copying_replicas = BTreeSet::new();
         for object in &record.objects {
-            let tracker = self.get_tracker(object);
+            let tracker = self.objects.entry(object.id).or_default();
             tracker.copies.retain(|&id, copy| {
                 copy.is_in_flight
                     || object.is_member(id)
@@ -207,6 +213,21 @@ impl Reconciler {
                 {
                     continue;
                 }
+                let others = object
+                    .list_members()
+                    .chain(object.replicas.iter().filter(|other| !object.is_member(other.id)));
+                let sources: Vec<_> = others
+                    .filter(|source| source.id != replica.id && cluster.is_reachable(source.target))
+                    .filter(|source| !source.is_destination() || source.is_complete)
+                    .map(|source| cluster.get_location(source))
+                    .collect();
+                let targets = sources.iter().take(1).map(|source| source.target).chain([replica.target]);
+                let (kind, request) =
+                    (WorkKind::CatchUp(replica.id), build_request(record, priority, targets));
+                if priority == CopyPriority::Repair && !self.admissions.admit_work(step, kind, request) {
+                    copying_replicas.insert(replica.id);
+                    continue;
+                }
                 (copy.is_in_flight, copy.has_bandwidth_limit) = (true, bandwidth_limit.is_some());
                 if !std::mem::replace(&mut copy.is_within_pass, true) {
                     let has_whole_source = cluster.is_complete(object, object.get_primary());
@@ -217,17 +238,6 @@ impl Reconciler {
                     .replicas
                     .iter()
                     .all(|other| cluster.is_reachable(other.target) || cluster.is_lost(other.target));
-                let others = object
-                    .list_members()
-                    .chain(object.replicas.iter().filter(|other| !object.is_member(other.id)));
-                let sources: Vec<_> = others
-                    .filter(|source| source.id != replica.id && cluster.is_reachable(source.target))
-                    .filter(|source| !source.is_destination() || source.is_complete)
-                    .map(|source| cluster.get_location(source))
-                    .collect();
-                let targets = sources.iter().take(1).map(|source| source.target).chain([replica.target]);
-                let request = (priority == CopyPriority::Repair)
-                    .then(|| super::admission::build_request(record, priority, targets));
                 let subscribes = !object.is_member(replica.id);
                 let call = CatchUp {
                     destination: cluster.get_location(replica),
@@ -246,19 +256,16 @@ impl Reconciler {
                 };
                 copy.stores_damage = call.stores_damage;
                 let (object, replica) = (object.id, replica.id);
-                step.start_call(move |controller| {
-                    let controller = controller.clone();
-                    let ticket = request.map(|request| controller.slots.request_slots(request));
-                    async move {
-                        let wait = ticket.map(|mut ticket| async move { ticket.wait_for_permit().await });
-                        let _permit = futures::future::OptionFuture::from(wait).await;
-                        let result =
-                            controller.call_storage(call.destination.address, Lane::Control, call).await;
-                        Event::CatchUp { object, replica, result }
-                    }
+                step.call_storage(call.destination.address, call, move |result| Event::CatchUp {
+                    object,
+                    replica,
+                    result,
                 });
             }
+            copying_replicas
+                .extend(tracker.copies.iter().filter(|(_, copy)| copy.is_in_flight).map(|(&id, _)| id));
         }
+        self.admissions.retain_catch_ups(&copying_replicas);
     }
 
     pub(super) fn handle_catch_up_result(
@@ -269,11 +276,17 @@ impl Reconciler {
         result: CallResult<CatchUpStatus>,
         now: BootTime,
     ) {
+        self.admissions.release_slots(WorkKind::CatchUp(id));
         let copy = self.objects.entry(object.id).or_default().copies.entry(id).or_default();
         copy.is_in_flight = false;
         if std::mem::take(&mut copy.is_size_query) {
-            copy.stored_bytes =
-                Some(result.map_or(copy.stored_bytes.unwrap_or(0), |status| status.stored_bytes));
+            let stored_bytes = result.map_or(copy.stored_bytes.unwrap_or(0), |status| status.stored_bytes);
+            if copy.stored_bytes.replace(stored_bytes) == Some(stored_bytes) {
+                copy.unchanged_size_count = copy.unchanged_size_count.saturating_add(1);
+            } else {
+                copy.unchanged_size_count = 0;
+                copy.next_size_query = copy.next_size_query.min(now + SIZE_QUERY_BACKOFF.get_delay(0));
+            }
             return self.check_replacement_space(cluster, object, id, now);
         }
         copy.lacks_intact_source =

@@ -2,6 +2,7 @@
 
 mod saved_history;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -12,13 +13,14 @@ use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::trust::assess_disk;
 use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::object::{DiskTrust, Member, ObjectConfiguration, PriorWriteSet};
-use stripefs_protocol::storage::{Configure, ObjectStatus};
+use stripefs_protocol::storage::{Configure, CopyPriority, ObjectStatus};
 
 use self::saved_history::{HistoryState, send_configure};
 use super::fill::describe_backing;
-use super::{Backoff, CallResult, Event, Reconciler, Step};
+use super::{Backoff, CallResult, Event, ObjectTracker, Reconciler, Step, WorkKind};
 use crate::Controller;
 use crate::routes::describe_groups;
+use crate::scheduler::slots::{Load, SlotRequest};
 
 /// How long the record of one object's activation waits for the answers of the file's other objects.
 pub const BATCH_DELAY: Duration = Duration::from_millis(100);
@@ -58,6 +60,19 @@ impl ConfigureState {
 
     pub fn get_committed_generation(&self) -> Generation {
         self.status.as_ref().map_or(Generation::default(), |(generation, _)| *generation)
+    }
+
+    /// Returns the generation with which `object` needs a call, unless one is in flight.
+    fn find_needed_generation(&self, record: &FileRecord, object: &ObjectRecord) -> Option<Generation> {
+        let changes = record.list_generation_changes(object);
+        let generation = changes.last().map_or(record.generation, |change| change.generation);
+        let is_needed = self.is_requested
+            || self.needs_label
+            || (!object.is_activated && self.activation.is_none())
+            || (self.get_committed_generation() < generation
+                && (record.confirmed_generation < generation || record.seal_state == SealState::Sealing));
+        let is_in_flight = self.call.is_some_and(|(sent_generation, _)| sent_generation >= generation);
+        (is_needed && !is_in_flight).then_some(generation)
     }
 }
 
@@ -111,9 +126,39 @@ impl Controller {
 }
 
 impl Reconciler {
+    /// Returns whether calls may start. Those for which a request waits need no slots.
+    fn admit_configure_calls(&mut self, step: &mut Step, needed_generations: &[Option<Generation>]) -> bool {
+        let mut targets = BTreeSet::new();
+        let mut has_work =
+            self.is_proposing || !step.changes.is_empty() || self.generation.has_write_demands();
+        for (object, needed_generation) in step.record.objects.iter().zip(needed_generations) {
+            let ObjectTracker { configure: state, reports, .. } = &self.objects[&object.id];
+            has_work |= needed_generation.is_some() || state.call.is_some() || !reports.is_empty();
+            // A call that cannot proceed delays no other file.
+            if state.call.is_some() || (needed_generation.is_some() && step.now >= state.backoff.next_attempt)
+            {
+                let list_targets = || object.list_members().map(|member| member.target);
+                if list_targets().all(|target| step.cluster.is_available(target)) {
+                    targets.extend(list_targets());
+                }
+            }
+        }
+        self.has_waiting_request &= has_work;
+        if self.has_waiting_request {
+            targets.clear();
+        }
+        let request = SlotRequest { targets, priority: CopyPriority::Rebalance, load: Load::Configuration };
+        self.admissions.admit_work(step, WorkKind::Configuration, request)
+    }
+
     pub(super) fn start_configure_calls(&mut self, step: &mut Step) {
         let (record, mut label) = (step.record, None);
-        for object in &record.objects {
+        let needed_generations = Vec::from_iter(record.objects.iter().map(|object| {
+            let tracker = &self.objects[&object.id];
+            tracker.configure.find_needed_generation(record, object).filter(|_| !tracker.is_reconfiguring)
+        }));
+        let is_admitted = self.admit_configure_calls(step, &needed_generations);
+        for (object, needed_generation) in record.objects.iter().zip(needed_generations) {
             let freed_generation = self.generation.freed_generation;
             let tracker = self.get_tracker(object);
             if tracker.is_reconfiguring {
@@ -121,15 +166,10 @@ impl Reconciler {
                 continue;
             }
             let state = &mut tracker.configure;
-            let generation_changes = record.list_generation_changes(object);
-            let generation = generation_changes.last().map_or(record.generation, |change| change.generation);
-            let is_needed = state.is_requested
-                || state.needs_label
-                || (!object.is_activated && state.activation.is_none())
-                || (state.get_committed_generation() < generation
-                    && (record.confirmed_generation < generation || record.seal_state == SealState::Sealing));
-            let is_in_flight = state.call.is_some_and(|(sent_generation, _)| sent_generation >= generation);
-            if is_needed && !is_in_flight && step.is_due(state.backoff.next_attempt) {
+            if let Some(generation) = needed_generation
+                && step.is_due(state.backoff.next_attempt)
+                && is_admitted
+            {
                 let Some(label) = label.get_or_insert_with(step.load_label).clone() else { return };
                 state.call = Some((generation, step.now));
                 state.is_requested |= std::mem::take(&mut state.needs_label);
@@ -140,7 +180,7 @@ impl Reconciler {
                     configuration: build_configuration(step, object),
                     backing,
                     groups: describe_groups(step.cluster, record),
-                    generation_changes,
+                    generation_changes: record.list_generation_changes(object),
                     is_provisional: object.write_set.is_read_only() && !record.is_immutable(),
                     is_history_unsaved: false,
                     max_history_bytes: 0,

@@ -79,6 +79,10 @@ impl FailureReports {
         (self.needs_epoch, self.has_waiting_client) = (false, false);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     pub fn record_activation(&mut self) {
         self.backoff = Backoff::default();
     }

@@ -155,6 +155,8 @@ struct Reconciler {
     shards: shard_sync::ShardState,
     space: space::SpaceState,
     admissions: admission::Admissions,
+    /// A request has arrived since the objects last had their epochs and generations, so it may wait for them.
+    has_waiting_request: bool,
     progress: Progress,
     /// The number of the last submission that was taken from the inbox.
     received_number: u64,
@@ -184,6 +186,7 @@ impl Reconciler {
             shards: Default::default(),
             space: Default::default(),
             admissions: Default::default(),
+            has_waiting_request: false,
             progress: Progress::default(),
             received_number: 0,
             status: Default::default(),
@@ -309,6 +312,8 @@ impl Reconciler {
         if !matches!(demand, Demand::Scan) {
             self.last_activity = now;
         }
+        self.has_waiting_request |=
+            !matches!(demand, Demand::Scan | Demand::LastWriterLeft | Demand::Seal | Demand::Relabel);
         match demand {
             Demand::Check => {}
             Demand::Scan => {

@@ -21,6 +21,7 @@ use super::admission::{WorkKind, build_request};
 use super::catch_up::CALL_DURATION;
 use super::{Backoff, CallResult, Event, Reconciler, Step};
 use crate::routes::{build_route, describe_group};
+use crate::scheduler::slots::{Load, SlotRequest};
 
 const UNREADABLE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -167,28 +168,35 @@ fn choose_repair_rank(step: &Step, group: &GroupRecord) -> CopyPriority {
 }
 
 impl Reconciler {
-    /// Returns whether the syncs that copy outside of a migration have their slots.
-    fn admit_repairs(&mut self, step: &mut Step) -> bool {
+    /// Returns whether the repairs, and whether the sweeps, have their slots. A migration has its own.
+    fn admit_syncs(&mut self, step: &mut Step) -> (bool, bool) {
         let (record, cluster, now) = (step.record, step.cluster, step.now);
         let can_proceed = |&(group, shard): &(&GroupRecord, &ShardRecord)| {
             let tracker = &self.shards.trackers[&shard.id];
             // A sync that cannot proceed delays no other file.
-            shard.sync >= Some(SyncReason::Move)
+            shard.sync >= Some(SyncReason::Sweep)
                 && !is_migrating(step, group, shard)
                 && cluster.is_reachable(shard.location.target)
                 && (tracker.call_time.is_some() || now >= tracker.backoff.next_attempt)
                 && !self.list_listable_objects(record, group, tracker).is_empty()
         };
-        let repairs: Vec<_> = record.list_live_shards().filter(can_proceed).collect();
-        let Some(rank) = repairs.iter().map(|(group, _)| choose_repair_rank(step, group)).min() else {
-            self.admissions.release_slots(WorkKind::Repair);
-            return false;
+        let (repairs, sweeps): (Vec<_>, Vec<_>) = record
+            .list_live_shards()
+            .filter(can_proceed)
+            .partition(|(_, shard)| shard.sync >= Some(SyncReason::Move));
+        let rank = repairs.iter().map(|(group, _)| choose_repair_rank(step, group)).min();
+        let targets = repairs.iter().map(|(_, shard)| shard.location.target);
+        let repair_request = build_request(record, rank.unwrap_or(CopyPriority::Repair), targets);
+        let targets = sweeps.iter().map(|(_, shard)| shard.location.target);
+        let sweep_request = SlotRequest {
+            targets: targets.filter(|&target| cluster.is_available(target)).collect(),
+            priority: CopyPriority::Rebalance,
+            load: Load::Listing { object_count: record.objects.len() },
         };
-        if self.admissions.needs_request(WorkKind::Repair, rank) {
-            let request = build_request(record, rank, repairs.iter().map(|(_, shard)| shard.location.target));
-            self.admissions.request_slots(step, WorkKind::Repair, request);
-        }
-        self.admissions.is_admitted(WorkKind::Repair)
+        (
+            self.admissions.admit_work(step, WorkKind::Repair, repair_request) && rank.is_some(),
+            self.admissions.admit_work(step, WorkKind::Sweep, sweep_request),
+        )
     }
 
     /// Returns the unsynced objects whose primaries can list their references.
@@ -217,7 +225,7 @@ impl Reconciler {
                 tracker.unreadable_objects.clear();
             }
         }
-        let are_repairs_admitted = self.admit_repairs(step);
+        let (are_repairs_admitted, are_sweeps_admitted) = self.admit_syncs(step);
         let intent = record.migration.as_ref().map(|migration| &migration.intent);
         let may_migrate =
             step.find_running_pause().is_none() && !self.migration.hot_file.copy_mode.is_stopped;
@@ -236,21 +244,22 @@ impl Reconciler {
             {
                 continue;
             }
+            let has_objects = record.list_referring_objects(group).next().is_some();
             let lacks_fragments = tracker.status.as_ref().is_some_and(|status| status.missing_bytes > 0);
             let (priority, may_copy) = match intent.filter(|_| is_migrating(step, group, shard)) {
                 Some(intent) => (intent.get_priority(), may_migrate),
                 None if reason >= SyncReason::Move => (CopyPriority::Repair, are_repairs_admitted),
-                None if lacks_fragments => (CopyPriority::Repair, true),
-                None => (CopyPriority::Rebalance, true),
+                None if lacks_fragments => (CopyPriority::Repair, are_sweeps_admitted),
+                None => (CopyPriority::Rebalance, are_sweeps_admitted),
             };
-            let objects = if may_copy && !is_first {
-                self.list_listable_objects(record, group, tracker)
-            } else {
-                Vec::new()
-            };
-            if objects.is_empty() && !is_first {
+            let mut objects =
+                if may_copy { self.list_listable_objects(record, group, tracker) } else { Vec::new() };
+            // Any other first call creates a location, or stores a fence, for which a writer may wait.
+            let is_urgent = is_first && (reason != SyncReason::Sweep || !has_objects);
+            if objects.is_empty() && !is_urgent {
                 continue;
             }
+            objects.retain(|_| !is_first);
             let objects = objects.into_iter().filter_map(|id| record.find_object(id));
             let call = SyncShard {
                 identity: ShardIdentity { shard: shard.id, file: step.file, group: group.shards[0].id },

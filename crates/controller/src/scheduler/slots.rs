@@ -1,7 +1,7 @@
-//! Bounds the copies that run on each target, and admits waiting ones by priority.
+//! Bounds the background work that runs on each target, and admits waiting work by priority.
 //!
-//! A copy takes its slots on all of its targets at once, so while it waits for one target it holds up no
-//! copy between others. Less urgent copies do not count against it, and each priority keeps one slot.
+//! A file takes its slots on all of its targets at once, so while it waits for one target it holds up no
+//! work on others. Less urgent work does not count against it, and each priority keeps one slot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,30 +11,64 @@ use stripefs_layout::TargetId;
 use stripefs_protocol::storage::CopyPriority;
 use tokio::sync::oneshot;
 
-/// Copying a small file costs round trips rather than bandwidth, so up to this many share a slot. Small files have
-/// slots of their own, and never wait for large ones.
+/// Copying a small file costs round trips rather than bandwidth, so up to this many share a slot.
 const SMALL_FILES_PER_SLOT: usize = 64;
+/// The concurrent calls without file data that share a slot. A shard lists this many objects at once.
+const CALLS_PER_SLOT: usize = 16;
 /// A small file counts once for each of these bytes. A saturated link or CPU divides itself by the bytes in flight.
 const SMALL_FILE_UNIT_BYTES: u64 = 16 << 10;
 /// The targets of a wide file may never be free at once. After this many attempts it may double their load.
 const MAX_MISS_COUNT: u32 = 8;
 
+/// What a file's work puts on each of its targets. The variants differ in duration by orders of magnitude, so each has
+/// slots of its own.
+#[derive(Clone, Copy, Debug)]
+pub enum Load {
+    LargeCopy,
+    SmallCopy {
+        size: u64,
+    },
+    /// A new epoch or generation.
+    Configuration,
+    /// A shard's comparison with the references of `object_count` objects.
+    Listing {
+        object_count: usize,
+    },
+}
+
+impl Load {
+    fn get_index(self) -> usize {
+        match self {
+            Self::LargeCopy => 0,
+            Self::SmallCopy { .. } => 1,
+            Self::Configuration => 2,
+            Self::Listing { .. } => 3,
+        }
+    }
+
+    fn get_units_per_slot(self) -> usize {
+        match self {
+            Self::LargeCopy => 1,
+            Self::SmallCopy { .. } => SMALL_FILES_PER_SLOT,
+            Self::Configuration | Self::Listing { .. } => CALLS_PER_SLOT,
+        }
+    }
+
+    fn count_units(self) -> usize {
+        let unit_count = match self {
+            Self::LargeCopy | Self::Configuration => 1,
+            Self::SmallCopy { size } => (size / SMALL_FILE_UNIT_BYTES) as usize,
+            Self::Listing { object_count } => object_count,
+        };
+        unit_count.clamp(1, self.get_units_per_slot())
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct SlotRequest {
     pub targets: BTreeSet<TargetId>,
     pub priority: CopyPriority,
-    /// The size of a small file, or `None` for a large one.
-    pub small_size: Option<u64>,
-}
-
-impl SlotRequest {
-    pub fn is_small(&self) -> bool {
-        self.small_size.is_some()
-    }
-
-    fn count_units(&self) -> usize {
-        (self.small_size.unwrap_or(0) / SMALL_FILE_UNIT_BYTES).clamp(1, SMALL_FILES_PER_SLOT as u64) as usize
-    }
+    pub load: Load,
 }
 
 struct Waiter {
@@ -53,30 +87,34 @@ struct Class {
 struct Table {
     slot_count: usize,
     last_ticket: u64,
-    /// By target, and whether the files are small.
-    classes: BTreeMap<(TargetId, bool), BTreeMap<CopyPriority, Class>>,
+    /// By target, and the index of the load.
+    classes: BTreeMap<(TargetId, usize), BTreeMap<CopyPriority, Class>>,
 }
 
 impl Table {
     fn get_class(&mut self, target: TargetId, request: &SlotRequest) -> &mut Class {
-        self.classes.entry((target, request.is_small())).or_default().entry(request.priority).or_default()
+        self.classes
+            .entry((target, request.load.get_index()))
+            .or_default()
+            .entry(request.priority)
+            .or_default()
     }
 
     fn has_free_slot(&self, target: TargetId, request: &SlotRequest, miss_count: u32) -> bool {
-        let Some(classes) = self.classes.get(&(target, request.is_small())) else { return true };
-        let files_per_slot = if request.is_small() { SMALL_FILES_PER_SLOT } else { 1 };
+        let Some(classes) = self.classes.get(&(target, request.load.get_index())) else { return true };
+        let units_per_slot = request.load.get_units_per_slot();
         let slot_count = self.slot_count * if miss_count < MAX_MISS_COUNT { 1 } else { 2 };
         let running_count: usize =
             classes.range(..=request.priority).map(|(_, class)| class.running_count).sum();
-        running_count < slot_count * files_per_slot
-            || classes.get(&request.priority).is_none_or(|class| class.running_count < files_per_slot)
+        running_count < slot_count * units_per_slot
+            || classes.get(&request.priority).is_none_or(|class| class.running_count < units_per_slot)
     }
 
     fn take_slots(&mut self, request: &SlotRequest) {
         request
             .targets
             .iter()
-            .for_each(|&target| self.get_class(target, request).running_count += request.count_units());
+            .for_each(|&target| self.get_class(target, request).running_count += request.load.count_units());
     }
 
     /// Returns the waiter if it now has its slots, and otherwise the target for which it waits.
@@ -94,16 +132,16 @@ impl Table {
 
     /// Removes the most urgent, then oldest waiter for which one of the targets of `released` has a free slot.
     fn pop_waiter(&mut self, released: &SlotRequest) -> Option<(u64, Waiter)> {
-        let is_small = released.is_small();
+        let load_index = released.load.get_index();
         let heads = released.targets.iter().filter_map(|&target| {
-            let classes = self.classes[&(target, is_small)].values();
+            let classes = self.classes[&(target, load_index)].values();
             let mut heads = classes.filter_map(|class| class.waiters.first_key_value());
             let (&ticket, waiter) =
                 heads.find(|(_, waiter)| self.has_free_slot(target, &waiter.request, 0))?;
             Some((waiter.request.priority, ticket, target))
         });
         let (priority, _, target) = heads.min()?;
-        self.classes.get_mut(&(target, is_small))?.get_mut(&priority)?.waiters.pop_first()
+        self.classes.get_mut(&(target, load_index))?.get_mut(&priority)?.waiters.pop_first()
     }
 
     /// Returns the waiters that have taken the slots over.
@@ -111,7 +149,7 @@ impl Table {
         request
             .targets
             .iter()
-            .for_each(|&target| self.get_class(target, request).running_count -= request.count_units());
+            .for_each(|&target| self.get_class(target, request).running_count -= request.load.count_units());
         let mut admitted = Vec::new();
         while let Some((ticket, mut waiter)) = self.pop_waiter(request) {
             waiter.miss_count = waiter.miss_count.saturating_add(1);
@@ -213,7 +251,7 @@ mod tests {
 
     fn request_slots(slots: &TargetSlots, targets: &[u32], priority: CopyPriority) -> SlotTicket {
         let targets = targets.iter().copied().map(TargetId).collect();
-        slots.request_slots(SlotRequest { targets, priority, small_size: None })
+        slots.request_slots(SlotRequest { targets, priority, load: Load::LargeCopy })
     }
 
     fn poll_ticket(ticket: &mut SlotTicket) -> Option<SlotPermit> {
@@ -263,8 +301,11 @@ mod tests {
     fn small_files_share_a_slot_by_their_size() {
         for (size, expected_count) in [(0, 64), (16 << 10, 64), (256 << 10, 4), (4 << 20, 1)] {
             let slots = TargetSlots::new(1);
-            let request =
-                SlotRequest { targets: [TargetId(1)].into(), priority: Drain, small_size: Some(size) };
+            let request = SlotRequest {
+                targets: [TargetId(1)].into(),
+                priority: Drain,
+                load: Load::SmallCopy { size },
+            };
             let tickets = [(); 100].map(|()| slots.request_slots(request.clone()));
             assert_eq!(tickets.iter().filter(|ticket| ticket.busy_target.is_none()).count(), expected_count);
         }

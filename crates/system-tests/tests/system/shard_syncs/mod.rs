@@ -1,5 +1,6 @@
 //! The leader's syncs of shards.
 
+mod background_admission;
 mod migration;
 mod placement;
 mod read_errors;

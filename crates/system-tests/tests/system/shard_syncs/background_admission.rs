@@ -1,0 +1,101 @@
+//! Many files' seals, sweeps and failovers take turns.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use stripefs_protocol::storage::StorageRequest;
+
+use super::*;
+
+const FILE_COUNT: usize = 100;
+const SERVER_COUNT: u8 = 6;
+/// The servers take this long for each measured call, so all that start within it are concurrent.
+const CALL_DELAY: Duration = Duration::from_millis(200);
+
+/// The start times of the calls of one kind.
+#[derive(Clone, Default)]
+struct CallLog(Arc<Mutex<Vec<Instant>>>);
+
+impl CallLog {
+    fn delay_calls(&self, link: &Link, is_selected: fn(&StorageRequest) -> bool) {
+        let times = self.0.clone();
+        link.set_interceptor(move |request| match request {
+            Request::Storage(request) if is_selected(request) => {
+                times.lock().push(Instant::now());
+                Fault::Delay(CALL_DELAY)
+            }
+            _ => Fault::None,
+        });
+    }
+
+    fn count_calls(&self) -> usize {
+        self.0.lock().len()
+    }
+
+    fn compute_max_concurrency(&self) -> usize {
+        let times = self.0.lock();
+        let count_concurrent =
+            |index: usize| times[index..].partition_point(|time| *time < times[index] + CALL_DELAY);
+        (0..times.len()).map(count_concurrent).max().unwrap_or(0)
+    }
+}
+
+fn is_configure(request: &StorageRequest) -> bool {
+    matches!(request, StorageRequest::Configure(_))
+}
+
+/// Each file has three objects and `SERVER_COUNT` shards.
+async fn create_open_files() -> (Setup, Vec<File>) {
+    let setup = Setup::start_with(SERVER_COUNT, |options| options.controller.target_slot_count = 1).await;
+    let mut files = Vec::new();
+    for index in 0..FILE_COUNT {
+        let striping =
+            Striping { coding: Coding::Fixed(GEOMETRY), ..Striping::new(UNIT, StripeCount::AtMost(3)) };
+        let options = OpenOptions { striping: Some(striping), ..OpenOptions::for_creating(0o644) };
+        let file = setup.client.open_path(ROOT, &format!("/{index}"), &options).await.unwrap();
+        file.write_at(0, create_data(1, 3 * UNIT)).await.unwrap();
+        files.push(file);
+    }
+    sleep_seconds(2).await;
+    (setup, files)
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_are_closed_together_are_sealed_and_swept_a_few_at_a_time() {
+    let (setup, files) = create_open_files().await;
+    let (configurations, listings) = (CallLog::default(), CallLog::default());
+    configurations.delay_calls(setup.cluster.metadata_link.as_ref().unwrap(), is_configure);
+    for link in &setup.cluster.server_links {
+        listings.delay_calls(link, |request| matches!(request, StorageRequest::ListReferences(_)));
+    }
+    join_all(files.into_iter().map(async |file| file.close().await.unwrap())).await;
+    let listings_per_file = 3 * usize::from(SERVER_COUNT);
+    wait_until("all files are swept", async || listings.count_calls() >= FILE_COUNT * listings_per_file)
+        .await;
+    // A slot has 16 calls, and work that has waited long may double that.
+    let counts = [configurations.compute_max_concurrency(), listings.compute_max_concurrency()];
+    assert!(counts[0] <= FILE_COUNT * 3 / 2 && counts[1] <= FILE_COUNT * listings_per_file / 8, "{counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_does_not_wait_for_the_failovers_of_idle_files() {
+    let (setup, files) = create_open_files().await;
+    let configurations = CallLog::default();
+    configurations.delay_calls(setup.cluster.metadata_link.as_ref().unwrap(), is_configure);
+    drop(setup.disconnect_server(0));
+    wait_until("the failovers begin", async || configurations.count_calls() > 0).await;
+    files[FILE_COUNT - 1].write_at(0, create_data(2, 3 * UNIT)).await.unwrap();
+    let earlier_count = configurations.count_calls();
+    sleep_seconds(3).await;
+    assert!(
+        2 * earlier_count < configurations.count_calls(),
+        "{earlier_count} of {}",
+        configurations.count_calls()
+    );
+
+    sleep_seconds(60).await;
+    let start_count = configurations.count_calls();
+    sleep_seconds(30).await;
+    let call_count = configurations.count_calls() - start_count;
+    assert!(call_count <= 2 * FILE_COUNT, "idle files needed {call_count} calls in 30 s");
+}
