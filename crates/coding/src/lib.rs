@@ -32,7 +32,7 @@ use stripefs_protocol::coding::CodingGroup;
 use stripefs_protocol::storage::CopyPriority;
 use stripefs_rpc::{Lane, Transfer, Transport};
 use stripefs_runtime::Runtime;
-pub use writer::{Codeword, get_data_count, is_referable};
+pub use writer::{Codeword, accepts_fragment, get_data_count, is_referable};
 
 use crate::fragment_cache::FragmentCache;
 use crate::load::{Direction, LoadTable, PendingTransfer};

@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -266,6 +267,8 @@ pub(crate) struct PendingTransfer {
     direction: Direction,
     size: u64,
     request_number: u64,
+    /// If this is set when the [`TrackedReply`] is dropped, a request that still waits for the link is not sent.
+    pub is_withdrawn: Option<Arc<AtomicBool>>,
 }
 
 impl PendingTransfer {
@@ -281,6 +284,7 @@ impl PendingTransfer {
             direction,
             size,
             request_number,
+            is_withdrawn: None,
         }
     }
 
@@ -316,7 +320,9 @@ impl<T> Future for TrackedReply<T> {
 
 impl<T> Drop for TrackedReply<T> {
     fn drop(&mut self) {
-        if let Some((transfer, reply)) = self.0.take() {
+        if let Some((transfer, reply)) = self.0.take()
+            && !transfer.is_withdrawn.as_ref().is_some_and(|flag| flag.load(Ordering::Relaxed))
+        {
             transfer.runtime.clone().spawn(async move {
                 reply.await;
                 drop(transfer);

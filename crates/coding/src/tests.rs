@@ -420,3 +420,24 @@ async fn a_read_that_waits_for_a_stalled_shard_asks_one_that_has_returned() {
     assert_eq!(tokio::join!(fixture.read_range(&slice, 0..4000), restart).0, Ok(data));
     assert!(start_time.elapsed() < STALL / 50, "{:?}", start_time.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn fragments_that_a_new_generation_has_fenced_are_withdrawn() {
+    let (fixture, data, mut codeword) = (Fixture::new(4, 1, 1), create_data(4000), None);
+    let routes = &fixture.groups[0].shards;
+    routes.iter().for_each(|route| fixture.change_target(route.shard, |target| target.extra_delay = STALL));
+    let write = fixture.client.store_data_until_fenced(
+        fixture.get_access(),
+        Generation(1),
+        &data,
+        &mut codeword,
+        &|_| true,
+    );
+    assert!(tokio::time::timeout(Duration::from_secs(1), write).await.unwrap().is_none());
+    let loads = fixture.client.loads.lock();
+    assert!(
+        routes
+            .iter()
+            .all(|route| loads.get_rank(route, fixture.client.runtime.get_boot_time()).queued_bytes == 0)
+    );
+}

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -98,6 +99,12 @@ fn is_valid_in(group: &CodingGroup, placement: &FragmentPlacement) -> bool {
     routes.any(|route| route.shard == placement.shard && route.fence <= placement.stamp && !route.is_lost)
 }
 
+/// Returns whether an object may take a fragment of `stamp` on `shard` in the generation of `groups`.
+pub fn accepts_fragment(groups: &[CodingGroup], shard: ShardId, stamp: Generation) -> bool {
+    let placement = FragmentPlacement { shard, stamp, checksum: Default::default() };
+    groups.iter().any(|group| !group.is_frozen && is_valid_in(group, &placement))
+}
+
 /// Returns whether an object may take `reference` in the generation of `groups`.
 pub fn is_referable(groups: &[CodingGroup], reference: &Reference) -> bool {
     let holds_fragments = |group| reference.fragments.iter().all(|placement| is_valid_in(group, placement));
@@ -117,6 +124,19 @@ impl ShardClient {
         data: &Bytes,
         codeword: &mut Option<Codeword>,
     ) -> Option<ReferenceSlice> {
+        self.store_data_until_fenced(access, stamp, data, codeword, &|_| false).await
+    }
+
+    /// Like [`Self::store_data`]. Once `is_fenced` holds for all shards that have yet to answer, it withdraws the
+    /// fragments that wait for the link, since the write's next attempt would wait behind them.
+    pub async fn store_data_until_fenced(
+        &self,
+        access: ShardAccess<'_>,
+        stamp: Generation,
+        data: &Bytes,
+        codeword: &mut Option<Codeword>,
+        is_fenced: &(dyn Fn(ShardId) -> bool + Sync),
+    ) -> Option<ReferenceSlice> {
         let mut failed_codes = Vec::new();
         codeword.take_if(|codeword| codeword.object != access.object);
         let deadline = self.runtime.get_boot_time() + FREE_TIMEOUT;
@@ -130,7 +150,7 @@ impl ShardClient {
             };
             let mut open_groups = access.groups.iter().filter(|group| !group.is_frozen);
             if let Some(group) = open_groups.find(|group| get_first_shard(group) == Some(current.first_shard))
-                && let Some(slice) = self.store_fragments(access, group, stamp, current).await
+                && let Some(slice) = self.store_fragments(access, group, stamp, current, is_fenced).await
             {
                 return Some(slice);
             }
@@ -225,6 +245,7 @@ impl ShardClient {
         group: &CodingGroup,
         stamp: Generation,
         codeword: &mut Codeword,
+        is_fenced: &(dyn Fn(ShardId) -> bool + Sync),
     ) -> Option<ReferenceSlice> {
         for placement in &mut codeword.placements {
             placement.take_if(|placement| {
@@ -247,6 +268,7 @@ impl ShardClient {
         let mut running = Vec::new();
         // A failed hedge of a call to one of these is replaced at once, so that hedge delays do not add up.
         let mut late_shards = Vec::new();
+        let is_withdrawn = Arc::new(AtomicBool::new(false));
         let (mut unsent, mut hedge_time) = (missing, start_time);
         let mut speed_check = self.runtime.sleep(SPEED_CHECK_INTERVAL);
         let has_other_groups = access.groups.iter().filter(|group| !group.is_frozen).count() > 1;
@@ -259,7 +281,8 @@ impl ShardClient {
                 running.push((index, route));
                 let key =
                     FragmentKey { object: codeword.object, codeword: codeword.id, index: index as u8, stamp };
-                let put = self.put_fragment(access, (group, route), key, codeword.fragments[index].clone());
+                let data = codeword.fragments[index].clone();
+                let put = self.put_fragment(access, (group, route), key, data, is_withdrawn.clone());
                 calls.push(async move { (index, route.shard, put.await) });
             }
             let stored_count = codeword.placements.iter().flatten().count();
@@ -329,6 +352,11 @@ impl ShardClient {
                     unsent.push(index);
                 }
                 () = &mut speed_check => {
+                    if running.iter().all(|(_, route)| is_fenced(route.shard)) {
+                        is_withdrawn.store(true, Ordering::Relaxed);
+                        codeword.fenced_stamp = Some(stamp);
+                        return None;
+                    }
                     speed_check = self.runtime.sleep(SPEED_CHECK_INTERVAL);
                     let mut loads = self.loads.lock();
                     let has_alternative = !unused.is_empty() || has_other_groups || usize::from(codeword.geometry.data_count) > MIN_DATA_COUNT;
@@ -355,9 +383,11 @@ impl ShardClient {
         (group, route): (&CodingGroup, &ShardRoute),
         key: FragmentKey,
         data: Payload,
+        is_withdrawn: Arc<AtomicBool>,
     ) -> impl Future<Output = Result<(), CallError<StorageError>>> + use<'_> {
         let (location, size) = (route.location, data.data.len() as u64);
-        let transfer = PendingTransfer::new(self, location.target, Direction::Write, size);
+        let mut transfer = PendingTransfer::new(self, location.target, Direction::Write, size);
+        transfer.is_withdrawn = Some(is_withdrawn);
         let call = PutFragment {
             location,
             capability: access.capability,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use stripefs_coding::{Codeword, ShardAccess, get_data_count, is_referable};
+use stripefs_coding::{Codeword, ShardAccess, accepts_fragment, get_data_count, is_referable};
 use stripefs_layout::{Generation, ObjectId, subtract_ranges};
 use stripefs_protocol::coding::ReferenceSlice;
 use stripefs_protocol::storage::Operation;
@@ -162,8 +162,13 @@ impl OpenFile {
             groups.to_mut().iter_mut().for_each(|group| group.spans_pools = false);
         }
         let access = ShardAccess { is_overwrite, groups: &groups, ..self.access_shards(view, object) };
+        let is_fenced = |shard| {
+            let current = self.get_view();
+            current.get_generation() > generation && !accepts_fragment(&current.groups, shard, generation)
+        };
+        let (shards, codeword) = (&self.context.shards, &mut write.codeword);
         let Some(slice) =
-            self.context.shards.store_data(access, generation, &data.data, &mut write.codeword).await
+            shards.store_data_until_fenced(access, generation, &data.data, codeword, &is_fenced).await
         else {
             if write.codeword.as_ref().is_some_and(|codeword| codeword.is_fenced(generation)) {
                 view.is_refused.store(true, Relaxed);
