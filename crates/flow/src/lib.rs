@@ -5,6 +5,7 @@
 
 mod backoff;
 mod class;
+mod class_pacer;
 mod credit_pool;
 mod fair_queue;
 mod link_credits;
@@ -16,13 +17,15 @@ mod window;
 
 pub use backoff::Backoff;
 pub use class::{Class, Flow, MAX_SMALL_BYTES};
+pub use class_pacer::ClassPacer;
 pub use credit_pool::{Credit, CreditPool, PoolUsage};
 pub use fair_queue::FairQueue;
 pub use link_credits::{LinkCredit, LinkCredits};
 pub use rounds::Rounds;
 pub use send_credits::{SendCredit, SendCredits};
 pub use speed::{
-    BacklogThreshold, Slowdown, SpeedMeter, compute_reference_rate, convert_latency, find_slowdown,
+    BacklogThreshold, PauseHistory, Slowdown, SpeedMeter, compute_reference_rate, convert_latency,
+    find_slowdown,
 };
 pub use token_bucket::TokenBucket;
 pub use window::Window;

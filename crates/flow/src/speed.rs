@@ -22,6 +22,7 @@ const DECAY_FACTOR: f64 = 0.8;
 /// A backlog survives this long without an overdue request. Callers that wait for a slow resource send their next
 /// requests together, which are then not overdue for a while.
 const RECOVERY_DURATION: Duration = Duration::from_millis(500);
+const PAUSE_MEMORY: Duration = Duration::from_secs(2);
 /// Replaces the median while no peer has had a request. In bytes per second.
 const DEFAULT_REFERENCE_RATE: u64 = 4 * MIB;
 
@@ -52,6 +53,33 @@ pub fn compute_reference_rate(rates: impl Iterator<Item = u64>) -> u64 {
     let mut rates = Vec::from_iter(rates);
     let index = rates.len() / 2;
     if index == 0 { DEFAULT_REFERENCE_RATE } else { *rates.select_nth_unstable(index).1 }
+}
+
+/// The recent periods in which a process did not run. One such pause is an accident, whereas a process that lacks CPU
+/// time has one after the other, and answers promptly between them.
+#[derive(Clone, Debug, Default)]
+pub struct PauseHistory {
+    /// The last two, on any clock, the older first.
+    pauses: [Option<Range<Duration>>; 2],
+}
+
+impl PauseHistory {
+    /// `pause` may extend the last one.
+    pub fn record_pause(&mut self, pause: Range<Duration>) {
+        if self.pauses[1].as_ref().is_none_or(|last| last.start != pause.start) {
+            self.pauses.swap(0, 1);
+        }
+        self.pauses[1] = Some(pause);
+    }
+
+    /// Returns the shorter of the last two pauses, or zero unless both are recent.
+    pub fn get_repeated_pause(&self, now: Duration) -> Duration {
+        let get_duration = |pause: &Option<Range<Duration>>| {
+            let recent = pause.as_ref().filter(|pause| now.saturating_sub(pause.end) < PAUSE_MEMORY);
+            recent.map_or(Duration::ZERO, |pause| pause.end - pause.start)
+        };
+        get_duration(&self.pauses[0]).min(get_duration(&self.pauses[1]))
+    }
 }
 
 #[derive(Clone, Copy)]

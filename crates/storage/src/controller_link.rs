@@ -1,9 +1,7 @@
 //! What a storage server tells the controller: heartbeats and problems.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::future::join;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use stripefs_layout::{Epoch, ServerId};
@@ -94,10 +92,17 @@ pub(crate) async fn send_heartbeats(
             tier_revision,
             evidence: node.seen_metadata.get_evidence(),
         };
-        let probe =
-            async { meter.expects_delay() && metadata.probe_followers(HEARTBEAT_DELAY_THRESHOLD / 2).await };
-        let (result, is_follower_fast) =
-            join(metadata.call(heartbeat, Some(SILENCE_TIMEOUT * 2)), probe).await;
+        let mut is_follower_fast = false;
+        let probe = async {
+            node.runtime.sleep(HEARTBEAT_DELAY_THRESHOLD / 2).await;
+            is_follower_fast = metadata.probe_followers(HEARTBEAT_DELAY_THRESHOLD / 2).await;
+            std::future::pending().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = metadata.call(heartbeat, Some(SILENCE_TIMEOUT * 2)) => result,
+            never = probe => never,
+        };
         let (round_trip, has_reply) = (node.runtime.get_boot_time() - start_time, result.is_ok());
         match &result {
             Ok(response) if !response.is_registered => return,
@@ -134,8 +139,10 @@ pub(crate) async fn send_heartbeats(
         let link_state = node.senders.lock().take_link_state(progress.time);
         let is_congested = node.link.take_congestion() || link_state == LinkState::Congested;
         let congestion = is_congested.then_some(DelayCause::ThisServer);
-        let is_own_delay = has_reply && cause == DelayCause::ThisServer;
-        meter.record_round_trip(if is_own_delay { round_trip + timer_delay } else { Duration::ZERO });
+        meter.record_round_trip(round_trip + timer_delay, has_reply.then_some(cause));
+        // The path from the senders and that to the leader share only this server's link and CPUs.
+        let has_queued_data = node.senders.lock().take_queueing();
+        node.link.pacer.record_saturation(has_queued_data && meter.has_queued_heartbeat());
         meter.record_heartbeat(
             progress,
             is_late.then_some(cause).or(congestion),

@@ -9,7 +9,6 @@ use rustc_hash::FxHashMap;
 use stripefs_flow::BacklogThreshold;
 use stripefs_layout::{BootTime, MIB};
 use stripefs_protocol::metadata::{LeaderDelay, Speed};
-use stripefs_protocol::timing::HEARTBEAT_DELAY_THRESHOLD;
 
 /// The delay is low, because one call can wait for several writes in turn: an activation, a generation and its data.
 pub(crate) const WRITE_BACKLOG_THRESHOLD: BacklogThreshold =
@@ -26,6 +25,12 @@ const BACKLOG_DURATION: Duration = Duration::from_millis(900);
 /// TCP shares a lossy link unevenly, so most senders need only show the short delay, and one the long delay.
 const SHORT_TRANSIT_DELAY: Duration = Duration::from_millis(50);
 const LONG_TRANSIT_DELAY: Duration = Duration::from_millis(300);
+/// File data that waits for this long, on a link or for a CPU, has met a queue.
+const QUEUEING_TRANSIT_DELAY: Duration = Duration::from_millis(20);
+/// The same for a heartbeat, beyond the fastest one. It passes the queues of its server's sockets and CPUs.
+const QUEUEING_HEARTBEAT_DELAY: Duration = Duration::from_millis(5);
+/// A leader that has delayed the last 8 heartbeats by this much in total does so frequently.
+const FREQUENT_LEADER_DELAY: Duration = Duration::from_millis(450);
 /// A sender on a congested link completes few packets.
 const SENDER_TTL: Duration = Duration::from_secs(1);
 
@@ -37,6 +42,8 @@ pub(crate) struct SenderTable {
     long_delay_time: Option<BootTime>,
     /// Since the last call of `take_congestion`, so that one pause of this process counts once.
     has_late_sample: bool,
+    /// Since the last call of `take_queueing`, the samples that have met a queue less the others.
+    queued_sample_excess: i64,
 }
 
 impl SenderTable {
@@ -47,6 +54,12 @@ impl SenderTable {
         *sender = (time, is_late.then_some(time).or(sender.1));
         self.long_delay_time = (delay >= LONG_TRANSIT_DELAY).then_some(now).or(self.long_delay_time);
         self.has_late_sample |= is_late;
+        self.queued_sample_excess += if delay >= QUEUEING_TRANSIT_DELAY { 1 } else { -1 };
+    }
+
+    /// Returns whether most file data since the last call has met a queue, which may be at its senders.
+    pub fn take_queueing(&mut self) -> bool {
+        std::mem::take(&mut self.queued_sample_excess) > 0
     }
 
     /// Returns how this server's link has delayed file data since the last call. A single late sender may be slow itself.
@@ -111,10 +124,11 @@ pub(crate) struct NodeMeter {
     /// The highest averages of writes and of reads, which can be several times as fast. Each decays during saturation.
     capacities: [u64; 2],
     backlog_rate: Option<u64>,
-    /// One bit for each of the last 8 heartbeats, which is set if the leader has delayed it.
-    leader_delay_bits: u8,
+    /// How long the leader has delayed each of the last heartbeats.
+    leader_delays: [Duration; 8],
     /// Of the last heartbeats, which span about a second.
     round_trips: [Duration; 4],
+    lowest_round_trip: Duration,
 }
 
 impl NodeMeter {
@@ -127,7 +141,8 @@ impl NodeMeter {
             current_rates: [0; 2],
             capacities: [INITIAL_RATE; 2],
             backlog_rate: None,
-            leader_delay_bits: 0,
+            leader_delays: Default::default(),
+            lowest_round_trip: Duration::MAX,
             round_trips: Default::default(),
         }
     }
@@ -147,8 +162,6 @@ impl NodeMeter {
             (self.heartbeat_count, self.series_start) = (0, previous);
         }
         self.heartbeat_count = self.heartbeat_count.saturating_add(1);
-        self.leader_delay_bits =
-            self.leader_delay_bits << 1 | u8::from(delay_cause == Some(DelayCause::Leader));
         let rates = progress.compute_rates_since(previous);
         self.current_rates = [0, 1].map(|index| update_average(self.current_rates[index], rates[index]));
         let index = self.get_capacity_index();
@@ -164,24 +177,33 @@ impl NodeMeter {
         });
     }
 
-    pub fn record_round_trip(&mut self, duration: Duration) {
-        self.round_trips.rotate_right(1);
-        self.round_trips[0] = duration;
+    /// Records a heartbeat that took `duration`, or that got no reply if `cause` is `None`.
+    pub fn record_round_trip(&mut self, duration: Duration, cause: Option<DelayCause>) {
+        for (durations, expected_cause) in [
+            (&mut self.round_trips[..], DelayCause::ThisServer),
+            (&mut self.leader_delays[..], DelayCause::Leader),
+        ] {
+            durations.rotate_right(1);
+            durations[0] = if cause == Some(expected_cause) { duration } else { Duration::ZERO };
+        }
+        if cause.is_some() {
+            self.lowest_round_trip = self.lowest_round_trip.min(duration);
+        }
+    }
+
+    /// Returns whether the last heartbeat has met a queue, which may be at the leader.
+    pub fn has_queued_heartbeat(&self) -> bool {
+        self.round_trips[0].saturating_sub(self.lowest_round_trip) >= QUEUEING_HEARTBEAT_DELAY
     }
 
     pub fn get_min_round_trip(&self) -> Duration {
         self.round_trips.into_iter().min().unwrap_or_default()
     }
 
-    /// Returns whether the next heartbeat is likely to be late, so that a follower's answer is worth comparing.
-    pub fn expects_delay(&self) -> bool {
-        self.round_trips[0] >= HEARTBEAT_DELAY_THRESHOLD || self.leader_delay_bits != 0
-    }
-
     pub fn get_leader_delay(&self) -> LeaderDelay {
         if self.is_delayed_by(DelayCause::Leader) {
             LeaderDelay::Constant
-        } else if self.leader_delay_bits.count_ones() >= BACKLOG_HEARTBEAT_COUNT {
+        } else if self.leader_delays.iter().sum::<Duration>() >= FREQUENT_LEADER_DELAY {
             LeaderDelay::Frequent
         } else {
             LeaderDelay::Rare
@@ -272,12 +294,15 @@ mod tests {
     }
 
     #[test]
-    fn a_leader_that_delays_every_other_heartbeat_is_reported() {
-        let meter = &mut create_meter();
-        for expected in [LeaderDelay::Rare, LeaderDelay::Rare, LeaderDelay::Frequent] {
-            run_heartbeats(meter, 1, [0; 2], Some(DelayCause::Leader), false);
-            run_heartbeats(meter, 1, [0; 2], None, false);
-            assert_eq!((meter.get_leader_delay(), meter.expects_delay()), (expected, true));
+    fn a_leader_is_reported_after_one_long_delay_or_several_short_ones() {
+        for (delay_ms, expected_count) in [(600, 1), (150, 3)] {
+            let mut meter = create_meter();
+            let delay_count = (1..10).find(|_| {
+                meter.record_round_trip(Duration::from_millis(delay_ms), Some(DelayCause::Leader));
+                meter.record_round_trip(Duration::ZERO, Some(DelayCause::ThisServer));
+                meter.get_leader_delay() == LeaderDelay::Frequent
+            });
+            assert_eq!(delay_count, Some(expected_count));
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::tables::TARGET_OUTAGES;
+use stripefs_flow::PauseHistory;
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_protocol::metadata::LeaderDelay;
 use stripefs_protocol::timing::{HEARTBEAT_DELAY_THRESHOLD, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
@@ -45,7 +46,7 @@ pub async fn leave_isolation(controller: Arc<Controller>) {
 /// Hands over if this leader's link is slow, or it gets little CPU time. An overloaded leader stays, because its load would follow.
 pub async fn transfer_slow_leadership(controller: Arc<Controller>) {
     let runtime = &controller.runtime;
-    let (mut last_overload_time, mut last_starvation_time) = (runtime.get_boot_time(), None);
+    let (mut last_overload_time, mut pauses) = (runtime.get_boot_time(), PauseHistory::default());
     // Until then the reports include heartbeats to the previous leader.
     let own_reports_time = last_overload_time + 2 * SILENCE_TIMEOUT;
     loop {
@@ -54,13 +55,13 @@ pub async fn transfer_slow_leadership(controller: Arc<Controller>) {
         let now = runtime.get_boot_time();
         if now - start_time > TICK_INTERVAL + HEARTBEAT_DELAY_THRESHOLD / 2 {
             // A late timer in a process that has used under half of a core is not due to its load.
-            if runtime.get_cpu_time().saturating_sub(start_cpu_time) < (now - start_time) / 2 {
-                last_starvation_time = Some(now).filter(|_| now > own_reports_time);
-            } else {
+            if runtime.get_cpu_time().saturating_sub(start_cpu_time) >= (now - start_time) / 2 {
                 last_overload_time = now;
+            } else if now > own_reports_time {
+                pauses.record_pause(start_time - own_reports_time..now - own_reports_time);
             }
         }
-        let is_starved = last_starvation_time.is_some_and(|time| now - time < SILENCE_TIMEOUT / 2);
+        let is_starved = !pauses.get_repeated_pause(now - own_reports_time).is_zero();
         let min_delay = if is_starved { LeaderDelay::Frequent } else { LeaderDelay::Constant };
         if now - last_overload_time > SILENCE_TIMEOUT && controller.cluster.read().is_leader_slow(min_delay) {
             tracing::warn!(

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stripefs_flow::{Slowdown, compute_reference_rate, convert_latency, find_slowdown};
+use stripefs_flow::{PauseHistory, Slowdown, compute_reference_rate, convert_latency, find_slowdown};
 use stripefs_layout::TargetId;
 use stripefs_protocol::metadata::{Heartbeat, LeaderDelay, SlowCause, Speed, TargetHeartbeat};
 
-use crate::cluster::{ClusterMap, Target};
+use crate::cluster::{ClusterMap, SUSPECT_TICKS, TICK_INTERVAL, Target};
 
 /// Exceeds the heartbeat interval, so that a delay that all targets share is seen as such.
 const SEVERE_CONFIRMATION_TICKS: u64 = 3;
@@ -51,6 +51,9 @@ struct Suspicion {
 pub struct SpeedState {
     /// By [`Resource`], as last reported.
     speeds: [Speed; Resource::ALL.len()],
+    round_trip: Duration,
+    /// The gaps between its server's heartbeats.
+    pauses: PauseHistory,
     suspect_tick_count: u64,
     /// By [`Slowdown`], the last tick with at least that one.
     last_suspect_ticks: [Option<u64>; 2],
@@ -71,8 +74,18 @@ impl SpeedState {
     }
 
     pub(super) fn record_heartbeat(&mut self, heartbeat: &Heartbeat, report: &TargetHeartbeat) {
-        let latency = convert_latency(heartbeat.round_trip, MAX_ROUND_TRIP);
-        self.speeds = [report.write_speed, report.read_speed, heartbeat.node_speed, latency];
+        self.speeds[..3].copy_from_slice(&[report.write_speed, report.read_speed, heartbeat.node_speed]);
+        self.round_trip = heartbeat.round_trip;
+    }
+
+    /// A server that hardly runs also reports late, so the leader measures its pauses itself.
+    fn update_latency(&mut self, last_heartbeat_tick: u64, tick: u64) {
+        let convert_tick = |tick| TICK_INTERVAL.mul_f64(tick as f64);
+        if tick - last_heartbeat_tick >= SUSPECT_TICKS {
+            self.pauses.record_pause(convert_tick(last_heartbeat_tick)..convert_tick(tick));
+        }
+        let latency = self.round_trip.max(self.pauses.get_repeated_pause(convert_tick(tick)));
+        self.speeds[Resource::ServerLatency as usize] = convert_latency(latency, MAX_ROUND_TRIP);
     }
 
     fn get_speed(&self, resource: Resource) -> Speed {
@@ -189,6 +202,13 @@ impl ClusterMap {
 
     /// Returns whether a target has entered or left its quarantine.
     pub(crate) fn detect_slow_targets(&mut self) -> bool {
+        for target in self.targets.values_mut() {
+            let server = &self.servers[&target.record.server];
+            match server.last_heartbeat_tick {
+                Some(last_tick) if server.is_up => target.speed.update_latency(last_tick, self.tick),
+                _ => target.speed.pauses = PauseHistory::default(),
+            }
+        }
         let (tick, suspects) = (self.tick, self.find_suspect_targets());
         for (id, target) in &mut self.targets {
             let (state, suspicion) = (&mut target.speed, suspects.get(id));

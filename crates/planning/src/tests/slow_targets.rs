@@ -138,3 +138,21 @@ fn a_slow_disk_replaces_a_full_member_only_if_no_other_can() {
         assert_eq!(fixture.list_member_targets().contains(&slow), expects_use);
     }
 }
+
+#[test]
+fn a_server_that_alone_pauses_repeatedly_is_avoided_within_two_seconds() {
+    for (server_count, running_ticks, expects_available) in [(1, 1, false), (1, 30, true), (4, 1, true)] {
+        let mut fixture = Fixture::new(6);
+        for tick_count in [running_ticks, 3] {
+            fixture.silent_targets = (0..server_count).map(TargetId).collect();
+            fixture.advance_ticks(7);
+            fixture.silent_targets.clear();
+            fixture.advance_ticks(tick_count);
+        }
+        assert_eq!(
+            fixture.cluster.is_available(TargetId(0)),
+            expects_available,
+            "{server_count}, {running_ticks}"
+        );
+    }
+}

@@ -1,4 +1,4 @@
-//! Caps the file data that a server receives or sends, and divides that bandwidth among traffic classes.
+//! Divides the file data that a server receives or sends among traffic classes, and applies its bandwidth limit.
 //!
 //! Only file data waits here. Keepalives, acknowledgements and confirmations pass, so a server with a long
 //! queue is slow to its peers but never silent.
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stripefs_flow::{Class, FairQueue, Flow, TokenBucket, Window};
+use stripefs_flow::{Class, ClassPacer, FairQueue, Flow, TokenBucket, Window};
 use stripefs_layout::BootTime;
 use stripefs_protocol::Frame;
 use stripefs_rpc::Responder;
@@ -87,9 +87,16 @@ impl Shaper {
     }
 }
 
-/// A server's network link. Without a limit, every transfer runs at once on the caller's thread.
+/// A server's network link. Without a limit, a transfer runs at once on the caller's thread, unless it is background
+/// work on a saturated server.
 #[derive(Clone)]
-pub(crate) struct Link(Option<[Arc<Shaper>; 2]>);
+pub(crate) struct Link {
+    runtime: Runtime,
+    /// By [`Direction`].
+    shapers: Option<[Arc<Shaper>; 2]>,
+    /// One for both directions, which share the CPUs.
+    pub pacer: Arc<ClassPacer>,
+}
 
 pub(crate) fn count_attached_bytes(frame: &Frame) -> u64 {
     frame.attachments.iter().map(Bytes::len).sum::<usize>() as u64
@@ -99,18 +106,22 @@ impl Link {
     /// `limit` is in bytes per second, for each direction.
     pub fn start(runtime: &Runtime, limit: Option<NonZeroU64>) -> Self {
         let directions = [Direction::Receive, Direction::Send];
-        Self(limit.map(|rate| directions.map(|direction| Shaper::start(runtime, direction, rate))))
+        Self {
+            runtime: runtime.clone(),
+            shapers: limit.map(|rate| directions.map(|direction| Shaper::start(runtime, direction, rate))),
+            pacer: Arc::new(ClassPacer::new(runtime.clone())),
+        }
     }
 
     /// Returns whether the limit has delayed an application's data for long since the last call.
     pub fn take_congestion(&self) -> bool {
-        let shapers = self.0.iter().flatten();
+        let shapers = self.shapers.iter().flatten();
         shapers.filter(|shaper| shaper.has_overdue_transfer.swap(false, Ordering::Relaxed)).count() > 0
     }
 
     /// Returns the bytes that pass in `duration`.
     pub fn get_bytes_per(&self, duration: Duration) -> u64 {
-        self.0
+        self.shapers
             .as_ref()
             .map_or(u64::MAX, |[shaper, _]| (shaper.rate.get() as f64 * duration.as_secs_f64()).ceil() as u64)
     }
@@ -131,7 +142,7 @@ impl Link {
         }
     }
 
-    /// Runs `action` when `size` bytes may pass. The transfers of one flow keep their order.
+    /// Runs `action` when `size` bytes may pass. The transfers of an application's flow keep their order.
     pub fn queue_transfer(
         &self,
         direction: Direction,
@@ -139,7 +150,24 @@ impl Link {
         size: u64,
         action: impl FnOnce() + Send + 'static,
     ) {
-        let Some(shapers) = &self.0 else { return action() };
+        if self.pacer.try_pass_bytes(flow.class, size) {
+            return self.apply_limit(direction, flow, size, action);
+        }
+        let link = self.clone();
+        self.runtime.spawn(async move {
+            link.pacer.wait_for_share(flow.class, size).await;
+            link.apply_limit(direction, flow, size, action);
+        });
+    }
+
+    fn apply_limit(
+        &self,
+        direction: Direction,
+        flow: Flow,
+        size: u64,
+        action: impl FnOnce() + Send + 'static,
+    ) {
+        let Some(shapers) = &self.shapers else { return action() };
         let shaper = &shapers[direction as usize];
         let overdue_time = (flow.class == Class::Application)
             .then(|| shaper.runtime.get_boot_time() + WRITE_BACKLOG_THRESHOLD.delay);
@@ -148,9 +176,12 @@ impl Link {
     }
 
     pub async fn wait_for_transfer(&self, direction: Direction, flow: Flow, size: u64) {
-        if self.0.is_some() && size > 0 {
+        if size > 0 && !self.pacer.try_pass_bytes(flow.class, size) {
+            self.pacer.wait_for_share(flow.class, size).await;
+        }
+        if size > 0 && self.shapers.is_some() {
             let (sender, receiver) = oneshot::channel();
-            self.queue_transfer(direction, flow, size, move || _ = sender.send(()));
+            self.apply_limit(direction, flow, size, move || _ = sender.send(()));
             _ = receiver.await;
         }
     }
@@ -158,7 +189,8 @@ impl Link {
     /// Holds an application's reply until the file data of its request and of the reply has passed.
     /// Holding the request instead would let a long queue expire every write's deadline.
     pub fn limit_responder(&self, flow: Flow, request_size: u64, responder: Responder) -> Responder {
-        if self.0.is_none() {
+        if self.shapers.is_none() {
+            self.pacer.try_pass_bytes(flow.class, request_size);
             return responder;
         }
         let link = self.clone();
