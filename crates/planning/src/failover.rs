@@ -387,6 +387,7 @@ impl FailoverPlanner<'_> {
                 && self.is_usable(draft, standby)
                 && self.cluster.is_stable(standby.target)
                 && !self.cluster.is_draining(standby.target)
+                && !self.cluster.must_postpone_return(standby.target, &draft.list_targets())
                 && self.is_compatible(standby.target, &peers, LINK_FAILURE_TTL_TICKS)
             {
                 draft.kept[index] = standby;

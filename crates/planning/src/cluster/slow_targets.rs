@@ -126,6 +126,14 @@ impl ClusterMap {
         servers.clone().filter(|server| server.leader_delay >= min_delay).count() * 2 > servers.count()
     }
 
+    /// Returns whether `target`, which was slow and has not proved to be fast, must not yet join a write set of `members`.
+    /// The writes that wait for them would start again, and once more after a relapse.
+    pub(crate) fn must_postpone_return(&self, target: TargetId, members: &[TargetId]) -> bool {
+        let is_backlogged =
+            |&member| self.get_target(member).speed.get_speed(Resource::DiskWrites).is_backlogged;
+        self.get_target(target).speed.quarantine_count > 0 && members.iter().any(is_backlogged)
+    }
+
     fn compute_pool_rate(&self, pool: &Option<String>, resource: Resource) -> u64 {
         let is_peer = |id| self.is_reachable(id) && self.get_server(id).record.pool == *pool;
         let is_disk = resource <= Resource::DiskReads;
@@ -137,7 +145,7 @@ impl ClusterMap {
         // Those that share a saturated device or machine get rates in proportion to their queues. A slow target soon holds all
         // callers that cannot avoid it, which ends the backlog of the others.
         let backlog_count = peers.iter().filter(|peer| peer.get_speed(resource).is_backlogged).count();
-        let max_count = if is_disk { peers.len().saturating_sub(1) / 2 } else { peers.len() * 3 / 4 };
+        let max_count = if is_disk { peers.len() / 2 } else { peers.len() * 3 / 4 };
         if backlog_count > max_count.max(1) {
             return 0;
         }
