@@ -218,10 +218,11 @@ impl OpenFile {
                 reference =
                     Box::pin(self.encode_write(&view, (object, &mutation.operation), coded_write)).await;
                 codeword_credit
-                    .take()
-                    .filter(|_| reference.is_some())
+                    .take_if(|_| reference.is_some())
                     .into_iter()
                     .for_each(Credit::complete_request);
+                // A write whose fragments a new generation has voided stays ahead of those that wait for credit.
+                codeword_credit.iter_mut().for_each(Credit::restart_timer);
                 if self.get_view().differs_for(&view, object) {
                     continue;
                 }
