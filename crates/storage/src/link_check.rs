@@ -1,15 +1,17 @@
 //! Finds a server that answers on its control connections, while those for its data fail, as after an MTU mismatch.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
 use parking_lot::Mutex;
 use stripefs_layout::ReplicaId;
-use stripefs_protocol::metadata::{Problem, ReportProblems};
+use stripefs_protocol::Frame;
+use stripefs_protocol::metadata::{ChoosePeer, Problem, ReportProblems};
 use stripefs_protocol::peer::{PeerBody, PeerMessage, PrimaryMessage};
-use stripefs_protocol::storage::{ObjectAccess, ReadClock, StorageError};
+use stripefs_protocol::storage::{ObjectAccess, ReadClock, StorageError, StorageRequest};
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::Lane;
 
@@ -48,7 +50,9 @@ impl Driver {
             }
             target.link_checks.0.lock().remove(&member.replica);
             if result.is_err() {
-                let location = if drops_large_packets(node).await { primary } else { member };
+                let faults =
+                    join(drops_packets_to_leader(node), drops_packets_to_peer(node, member.address)).await;
+                let location = if faults.0 || faults.1 { primary } else { member };
                 node.problems.add_report(identity, epoch, Problem::MemberUnreachable(location));
             }
         });
@@ -56,13 +60,32 @@ impl Driver {
 }
 
 /// Returns whether the metadata service answers a small call of this server, but not a large one.
-async fn drops_large_packets(node: &Node) -> bool {
+async fn drops_packets_to_leader(node: &Node) -> bool {
     let is_answered = async |length, lane| {
         let call = ReportProblems { padding: vec![0; length], reports: Vec::new() };
         let reply = node.metadata.call_on_lane(lane, call, None);
         matches!(node.runtime.run_with_timeout(SILENCE_TIMEOUT / 4, reply).await, Ok(Ok(_)))
     };
     join(is_answered(0, Lane::Control), is_answered(LARGE_CALL_BYTES, Lane::Data(0))).await == (true, false)
+}
+
+/// Returns whether `member` answers a small call of this server, but a third storage server no large one.
+async fn drops_packets_to_peer(node: &Node, member: SocketAddr) -> bool {
+    if !node.get_cluster_version().is_current() {
+        return false;
+    }
+    let request = ChoosePeer { excluded_addresses: [node.options.address, member] };
+    let replies =
+        join(node.transport.call(member, Lane::Control, ReadClock), node.metadata.call(request, None));
+    let Ok((Ok(_), Ok(Some(peer)))) = node.runtime.run_with_timeout(SILENCE_TIMEOUT / 4, replies).await
+    else {
+        return false;
+    };
+    let mut frame = Frame::encode(&StorageRequest::from(ReadClock));
+    frame.attachments.push(vec![0; LARGE_CALL_BYTES].into());
+    // The call may need a new connection.
+    let reply = node.transport.call_frame(peer, Lane::Data(0), frame);
+    !matches!(node.runtime.run_with_timeout(SILENCE_TIMEOUT / 2, reply).await, Ok(Ok(_)))
 }
 
 impl Target {

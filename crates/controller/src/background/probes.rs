@@ -34,18 +34,17 @@ async fn probe_server(controller: Arc<Controller>, id: ServerId) {
             controller.runtime.sleep(TICK_INTERVAL).await;
             continue;
         };
-        let is_answered = check_address(&controller, id, address).await;
+        let is_answered = check_address(&controller, address).await;
         controller.cluster.write().record_probe(id, registration, is_answered);
         controller.runtime.sleep(SILENCE_TIMEOUT / 2).await;
     }
 }
 
 /// A fault of only the leader's link must not take a server away from the clients that reach it.
-async fn check_address(controller: &Controller, id: ServerId, address: SocketAddr) -> bool {
+async fn check_address(controller: &Controller, address: SocketAddr) -> bool {
     if controller.call_storage(address, Lane::Control, ReadClock).await.is_ok() {
         return true;
     }
-    let relay = controller.cluster.read().choose_probe_relay(id, controller.runtime.get_random());
-    let Some(relay) = relay else { return false };
+    let Some(relay) = controller.choose_peer(&[address]) else { return false };
     controller.call_storage(relay, Lane::Control, ProbeServer { address }).await == Ok(true)
 }

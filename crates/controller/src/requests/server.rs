@@ -1,5 +1,6 @@
 //! Requests from storage servers.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use stripefs_controller_state::command::timeline::Witness;
@@ -51,6 +52,11 @@ impl Controller {
     pub fn record_relayed_heartbeat(&self, heartbeat: &Heartbeat) -> (Option<MetadataPosition>, bool) {
         let is_registered = self.cluster.write().record_relayed_heartbeat(heartbeat);
         (self.get_position(), is_registered)
+    }
+
+    /// Returns a random storage server that answers probes.
+    pub fn choose_peer(&self, excluded_addresses: &[SocketAddr]) -> Option<SocketAddr> {
+        self.cluster.read().choose_probed_server(excluded_addresses, self.runtime.get_random())
     }
 
     pub fn record_stop(&self, request: &ReportStop) {

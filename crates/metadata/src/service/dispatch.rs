@@ -357,6 +357,9 @@ impl Leader {
             ServerRequest::ReportInventory(_) => {
                 return Err(MetadataError::InvalidRequest("no restore is running".into()).into());
             }
+            ServerRequest::ChoosePeer(request) => {
+                encode_response::<ChoosePeer>(controller.choose_peer(&request.excluded_addresses))
+            }
             ServerRequest::ReportStop(request) => {
                 controller.record_stop(&request);
                 encode_response::<ReportStop>(())

@@ -19,16 +19,16 @@ impl Server {
 }
 
 impl ClusterMap {
-    /// Returns another server that can repeat a failed probe of `id`.
-    pub fn choose_probe_relay(&self, id: ServerId, seed: u64) -> Option<SocketAddr> {
-        let mut others = self.servers.iter().filter(|&(other, server)| {
-            *other != id
+    /// Returns a server that has answered its last probe.
+    pub fn choose_probed_server(&self, excluded_addresses: &[SocketAddr], seed: u64) -> Option<SocketAddr> {
+        let mut others = self.servers.values().filter(|server| {
+            !excluded_addresses.contains(&server.record.address)
                 && server.has_answered_probe
                 && server.failed_probe_count == 0
                 && !self.is_suspect(server)
         });
         let index = seed.checked_rem(others.clone().count() as u64)?;
-        others.nth(index as usize).map(|(_, server)| server.record.address)
+        others.nth(index as usize).map(|server| server.record.address)
     }
 
     /// Records the result of a call to the process with `registration`.

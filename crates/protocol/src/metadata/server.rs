@@ -27,6 +27,7 @@ define_requests! {
         ReportInventory => (),
         ReportScrub => (),
         ScrubSharedSlices => Option<SharedSlicePage>,
+        ChoosePeer => Option<SocketAddr>,
     }
 }
 
@@ -236,6 +237,12 @@ pub struct ReportProblems {
     /// Has no meaning. It tests whether the sender's link carries large packets.
     pub padding: Vec<u8>,
     pub reports: Vec<ProblemReport>,
+}
+
+/// Returns a working storage server, whose link shows which end of a failed link is at fault. Since version 5.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChoosePeer {
+    pub excluded_addresses: [SocketAddr; 2],
 }
 
 /// The process is about to exit, so the leader need not wait for its silence.

@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub const UNIT: u64 = 64 * KIB;
 pub const ROOT: &User = &User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
-const SERVER_COUNT: u8 = 4;
+pub const SERVER_COUNT: u8 = 4;
 pub const METADATA_HOST: u8 = 100;
 const LATENCY: Duration = Duration::from_millis(1);
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(120);

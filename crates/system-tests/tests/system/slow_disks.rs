@@ -74,7 +74,6 @@ async fn no_degree_of_slowness_and_no_return_of_a_slow_disk_stalls_a_write_for_f
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a write took 5.")]
 async fn a_slow_disk_stalls_no_write_in_any_placement() {
     for placement_seed in 1..=7 {
         check_degrees_of_slowness(Some(placement_seed)).await;
@@ -174,6 +173,22 @@ async fn a_backup_that_answers_but_receives_no_data_is_replaced() {
     let [primary, backup] = crate::scrub::get_replicas(&client, &file).await;
     *cluster.server_links[primary.server.0 as usize].blocked_data_addresses.lock() =
         vec![backup.location.address];
+    let write = file.write_at(0, create_data(2, UNIT));
+    tokio::time::timeout(Duration::from_secs(5), write).await.unwrap().unwrap();
+    assert_eq!(read_runs(&file).await, [(2, UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_primary_whose_data_reaches_no_other_server_is_replaced_after_one_failure() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(stripefs_client::WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    let [primary, _] = crate::scrub::get_replicas(&client, &file).await;
+    let link = &cluster.server_links[primary.server.0 as usize];
+    *link.blocked_data_addresses.lock() = (1..=SERVER_COUNT).map(get_address).collect();
+    // With the wait for the first probe, that is as long as a real data connection may be silent.
+    *link.failure_delay.lock() = Duration::from_millis(2500);
     let write = file.write_at(0, create_data(2, UNIT));
     tokio::time::timeout(Duration::from_secs(5), write).await.unwrap().unwrap();
     assert_eq!(read_runs(&file).await, [(2, UNIT)]);
