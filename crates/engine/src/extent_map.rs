@@ -55,7 +55,7 @@ impl<D: Data + Clone> Run<D> {
     }
 
     /// Returns the offsets in `data` of this run's bytes.
-    fn get_data_offsets(&self) -> Range<u64> {
+    pub fn get_data_offsets(&self) -> Range<u64> {
         self.range.start - self.origin..self.range.end - self.origin
     }
 

@@ -27,7 +27,7 @@ use super::log::segments::SegmentPool;
 use super::log::writer::LogWriter;
 use super::maintenance::Signal;
 use super::monitored_files::{CallMonitor, Monitored};
-use super::read_ahead::ReadAhead;
+use super::scheduler::DiskScheduler;
 use super::space::account::SpaceAccount;
 use super::space::reclamation::{ReadEpoch, Reclamation};
 use super::superblock::Superblock;
@@ -104,7 +104,7 @@ pub(super) struct Engine {
     pub reclamation: Mutex<Reclamation>,
     pub read_epoch: ReadEpoch,
     pub read_history: ReadHistory,
-    pub read_ahead: Mutex<ReadAhead>,
+    pub scheduler: DiskScheduler,
     pub damage: DamageLog,
     pub monitor: Arc<CallMonitor>,
     pub overwrites: Mutex<OverwriteLog>,
@@ -194,7 +194,7 @@ impl Engine {
             monitor,
             overwrites: Mutex::default(),
             read_history: ReadHistory::default(),
-            read_ahead: Mutex::default(),
+            scheduler: DiskScheduler::new(segment_bytes),
             has_read: AtomicBool::new(false),
             seek_count: AtomicU64::new(0),
             checkpoint_signal: Signal::default(),

@@ -10,9 +10,7 @@ use stripefs_protocol::coding::FragmentKey;
 use super::Engine;
 use super::index::replica::Replica;
 use super::index::shard::Shard;
-use super::log::blob::{Blob, BlobReader};
-use super::planned_reads::MIN_PLANNED_READ_BYTES;
-use super::read_ahead::{ReadRequest, WindowSpace};
+use super::planned_reads::RunReader;
 use crate::assembly::assemble_payload;
 use crate::extent_map::Run;
 use crate::shard::{get_key_range, locate_fragment_range};
@@ -60,7 +58,10 @@ impl Engine {
             let runs: Vec<Run<_>> = self.run_critical_io(|| snapshot.iterate_runs()?.collect())?;
             let found_bytes: u64 = runs.iter().map(Run::get_data_length).sum();
             if map_id == location.0 && found_bytes == offsets.end - offsets.start {
-                return self.read_runs(id, &location, offsets, &runs);
+                let mut reader = RunReader::for_runs(self, &runs);
+                return assemble_payload(offsets, &runs, |run, blob, buffer| {
+                    reader.append_run(run, blob, buffer)
+                });
             }
             // The fragment was replaced or deleted between the two lookups.
             let previous = std::mem::replace(&mut location, self.find_fragment(id, key)?);
@@ -68,40 +69,6 @@ impl Engine {
                 return Err(StoreError::MissingFragment);
             }
         }
-    }
-
-    /// Reads `runs`, which are the part `offsets` of a fragment that [`Self::find_fragment`] has returned.
-    fn read_runs(
-        &self,
-        id: ReplicaId,
-        (map_id, fragment): &(u64, Range<u64>),
-        offsets: Range<u64>,
-        runs: &[Run<Blob>],
-    ) -> Result<Payload, StoreError> {
-        let mut reader = BlobReader(self.create_segment_reader());
-        let length = offsets.end - offsets.start;
-        let read = |reader: &mut BlobReader| {
-            reader.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
-            assemble_payload(offsets, runs, |run, blob, buffer| reader.append_run(run, blob, buffer))
-        };
-        let Some(blob) = runs.first().and_then(Run::get_bytes).filter(|_| length >= MIN_PLANNED_READ_BYTES)
-        else {
-            return read(&mut reader);
-        };
-        let prefetch = |reader: &mut BlobReader, window: Range<u64>| {
-            let neighbours = self
-                .scan_runs(id, window.clone())
-                .map_while(Result::ok)
-                .filter(|run| window.contains(&run.origin));
-            reader.prefetch_neighbours(blob, neighbours.filter_map(|run| run.get_bytes().copied()).collect());
-        };
-        let request = ReadRequest {
-            space: WindowSpace::Shard(*map_id),
-            offset: fragment.start,
-            size: length,
-            may_prefetch: true,
-        };
-        self.run_planned_read(&mut reader, (request, blob), prefetch, read)
     }
 
     /// See [`crate::Store::list_fragments`].

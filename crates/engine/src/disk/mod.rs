@@ -15,8 +15,8 @@ mod log;
 mod maintenance;
 mod monitored_files;
 mod planned_reads;
-mod read_ahead;
 mod reads;
+mod scheduler;
 mod slot_file;
 mod space;
 mod superblock;
@@ -171,6 +171,11 @@ impl DiskStore {
         let mut store =
             Self { engine: Arc::new(engine), maintenance_threads: Vec::new(), log_threads: Vec::new() };
         store.maintenance_threads.push(spawn_thread("disk-erase", &store.engine, Engine::run_erasure_reads)?);
+        store.maintenance_threads.push(spawn_thread(
+            "disk-read",
+            &store.engine,
+            Engine::run_scheduled_loads,
+        )?);
         for _ in 0..STAGE_COUNT {
             store
                 .log_threads
@@ -215,6 +220,7 @@ impl Drop for DiskStore {
             engine.reclamation_signal.request_stop();
             engine.flash.signal.request_stop();
             engine.erasures.request_stop();
+            engine.scheduler.request_stop();
             maintenance_threads.into_iter().for_each(|handle| drop(handle.join()));
             engine.pipeline.request_stop();
             log_threads.into_iter().for_each(|handle| drop(handle.join()));

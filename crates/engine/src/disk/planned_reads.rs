@@ -1,28 +1,28 @@
-//! Reads blobs in the way that [`super::read_ahead`] plans.
+//! Reads blobs in the way that suits the disk. See [`super::scheduler`].
 
+use std::iter;
 use std::ops::Range;
-use std::time::Instant;
 
 use stripefs_layout::ReplicaId;
 
 use super::Engine;
 use super::log::blob::{Blob, BlobReader};
-use super::read_ahead::{ReadPlan, ReadRequest, WINDOW_BYTES, WindowSpace};
+use super::scheduler::{ReadMode, SegmentRange, WINDOW_BYTES};
 use crate::StoreError;
 use crate::extent_map::Run;
 
-/// A smaller read is probably a random one.
-pub(super) const MIN_PLANNED_READ_BYTES: u64 = 32 << 10;
+/// A smaller read is probably a random one, so it starts no sample.
+const MIN_SAMPLED_READ_BYTES: u64 = 32 << 10;
 /// A destination's disk takes this much at once, so that it writes while the source reads the next band.
 const BAND_BYTES: u64 = 4 * WINDOW_BYTES;
 const SAMPLED_RUN_COUNT: usize = 32;
-/// A window for each record would make a request four times as long, for the benefit of later ones.
-const MAX_WINDOWS_PER_REQUEST: usize = 3;
+/// Data that is further from its checksums is a range of its own.
+const MAX_TABLE_GAP_BYTES: u64 = 1 << 20;
 
 impl Engine {
     /// See [`crate::Store::find_band_length`].
     pub fn find_band_length(&self, id: ReplicaId, offset: u64) -> Option<u64> {
-        self.read_ahead.lock().has_been_seek_bound(Instant::now()).then_some(())?;
+        self.scheduler.is_seek_bound().then_some(())?;
         let band_length = self.inspect_replica(id, |replica| {
             let band_count = replica.row.stored_bytes / BAND_BYTES;
             (band_count > 1 && replica.shard.is_none())
@@ -35,64 +35,68 @@ impl Engine {
         (8 * seek_count > blobs.len()).then_some(band_length)
     }
 
-    /// Runs `read`, which starts in `blob`. If the disk gains from it, `prefetch` first gets the offsets of a window.
-    pub(super) fn run_planned_read<T>(
-        &self,
-        reader: &mut BlobReader,
-        (request, blob): (ReadRequest, &Blob),
-        prefetch: impl FnOnce(&mut BlobReader, Range<u64>),
-        read: impl FnOnce(&mut BlobReader) -> T,
-    ) -> T {
-        let is_uncached = || reader.0.probe_cache_miss(blob.position.segment, blob.position.offset);
-        // Held until the window is requested, so that no other read splits it.
-        let mut read_ahead = self.read_ahead.lock();
-        let plan = read_ahead.plan_read(request, Instant::now(), is_uncached);
-        if let ReadPlan::Prefetch(window) = &plan {
-            prefetch(reader, window.clone());
+    /// Waits until the scheduler has requested the given bytes of each blob, which `reader` then reads from the page cache.
+    fn schedule_parts(&self, reader: &mut BlobReader, parts: impl Iterator<Item = (Blob, Range<u64>)>) {
+        let mut ranges = Vec::new();
+        for (blob, bytes) in parts {
+            let ([table, data], segment) = (blob.locate_bytes(&bytes), blob.position.segment);
+            // A load can end within a blob.
+            let is_cached = !probe_cache_miss(reader, segment, &data)
+                && [table.start, data.end - 1]
+                    .iter()
+                    .all(|offset| !reader.0.probe_cache_miss(segment, *offset));
+            let pieces = if data.start - table.end < MAX_TABLE_GAP_BYTES {
+                [Some(table.start..data.end), None]
+            } else {
+                [Some(table), Some(data)]
+            };
+            ranges.extend(
+                pieces.into_iter().flatten().map(|offsets| (SegmentRange { segment, offsets }, is_cached)),
+            );
         }
-        drop(read_ahead);
-        reader.0.is_buffered = plan != ReadPlan::Single;
-        let output = read(reader);
-        if plan == ReadPlan::Measured {
-            self.read_ahead.lock().finish_measured_read(Instant::now());
-        }
-        output
+        reader.0.is_buffered = true;
+        self.scheduler.wait_for_ranges(ranges);
     }
 }
 
-/// Reads the inline runs of one request.
+/// Reads the runs of one request.
 pub(super) struct RunReader<'a> {
     engine: &'a Engine,
     blobs: BlobReader<'a>,
-    /// The disk may be bound by seeks.
-    is_planned: bool,
+    /// Each run has yet to be scheduled or sampled.
+    plans_each_run: bool,
     previous_blob: Option<Blob>,
-    window_count: usize,
 }
 
 impl<'a> RunReader<'a> {
     pub fn for_runs(engine: &'a Engine, runs: &[Run<Blob>]) -> Self {
-        let is_large = runs.iter().map(Run::get_data_length).sum::<u64>() >= MIN_PLANNED_READ_BYTES;
-        let mut reader = Self::new(engine, is_large);
-        // On a hard disk, these seeks would keep every other read waiting.
-        if !reader.is_planned {
-            reader.blobs.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
+        let is_large = runs.iter().map(Run::get_data_length).sum::<u64>() >= MIN_SAMPLED_READ_BYTES;
+        let (scheduler, parts) = (&engine.scheduler, runs.iter().filter_map(Run::get_data_part));
+        let mode = if is_large || scheduler.is_seek_bound() {
+            scheduler.get_read_mode()
+        } else {
+            ReadMode::Immediate
+        };
+        let mut reader = Self::new(engine, mode == ReadMode::Sampled);
+        match mode {
+            ReadMode::Immediate => reader.blobs.prefetch_parts(parts),
+            // These seeks would count as one.
+            ReadMode::Sampled => {}
+            ReadMode::Scheduled => engine.schedule_parts(&mut reader.blobs, parts),
         }
         reader
     }
 
     pub fn for_scan(engine: &'a Engine) -> Self {
-        Self::new(engine, true)
+        Self::new(engine, engine.scheduler.get_read_mode() != ReadMode::Immediate)
     }
 
-    fn new(engine: &'a Engine, is_large: bool) -> Self {
-        let is_planned = is_large && !engine.read_ahead.lock().is_fast(Instant::now());
+    fn new(engine: &'a Engine, plans_each_run: bool) -> Self {
         Self {
             engine,
             blobs: BlobReader(engine.create_segment_reader()),
-            is_planned,
+            plans_each_run,
             previous_blob: None,
-            window_count: 0,
         }
     }
 
@@ -108,27 +112,30 @@ impl<'a> RunReader<'a> {
         blob: &Blob,
         buffer: &mut Vec<u8>,
     ) -> Result<(), StoreError> {
-        let (segment, offset, needs_seek) =
-            (blob.position.segment, blob.position.offset, self.needs_seek(blob));
-        let previous_window =
-            self.previous_blob.replace(*blob).map(|blob| blob.position.offset / WINDOW_BYTES);
-        if !self.is_planned || (!needs_seek && previous_window == Some(offset / WINDOW_BYTES)) {
-            return self.blobs.append_run(run, blob, buffer);
+        let (scheduler, needs_seek) = (&self.engine.scheduler, self.needs_seek(blob));
+        self.previous_blob = Some(*blob);
+        if self.plans_each_run {
+            let (reader, part) = (&mut self.blobs, (*blob, run.get_data_offsets()));
+            let is_measured = needs_seek && scheduler.get_read_mode() == ReadMode::Sampled && {
+                let [_, data_offsets] = blob.locate_bytes(&part.1);
+                scheduler.join_sample(!probe_cache_miss(reader, blob.position.segment, &data_offsets))
+            };
+            if is_measured {
+                return scheduler.measure_read(|| {
+                    reader.prefetch_parts(iter::once(part));
+                    reader.append_run(run, blob, buffer)
+                });
+            } else if scheduler.get_read_mode() == ReadMode::Scheduled {
+                self.engine.schedule_parts(reader, iter::once(part));
+            } else if needs_seek {
+                reader.prefetch_parts(iter::once(part));
+            }
         }
-        let may_prefetch = self.window_count < MAX_WINDOWS_PER_REQUEST;
-        let request = ReadRequest {
-            space: WindowSpace::Segment(segment),
-            offset,
-            size: run.get_data_length(),
-            may_prefetch,
-        };
-        let prefetch = |reader: &mut BlobReader, window| {
-            self.window_count += 1;
-            reader.0.prefetch_range(segment, window)
-        };
-        self.engine.run_planned_read(&mut self.blobs, (request, blob), prefetch, |reader| {
-            reader.prefetch_parts(run.get_data_part().into_iter());
-            reader.append_run(run, blob, buffer)
-        })
+        self.blobs.append_run(run, blob, buffer)
     }
+}
+
+/// The first and the last page of `offsets` can be cached for an adjacent blob.
+fn probe_cache_miss(reader: &mut BlobReader, segment: u64, offsets: &Range<u64>) -> bool {
+    reader.0.probe_cache_miss(segment, offsets.start.midpoint(offsets.end))
 }

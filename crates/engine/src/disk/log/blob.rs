@@ -21,8 +21,6 @@ pub const BLOCK_BYTES: u64 = 4096;
 const CHECKSUM_BYTES: u64 = 4;
 /// Reading a gap of this size costs less than another request to the disk.
 const MAX_PREFETCH_GAP_BYTES: u64 = 16 << 10;
-/// A hard disk passes a gap of this size in less time than a seek takes.
-const MAX_NEIGHBOUR_GAP_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blob {
@@ -125,6 +123,11 @@ impl Blob {
         ]
     }
 
+    /// The same for the blocks that cover `bytes`.
+    pub fn locate_bytes(&self, bytes: &Range<u64>) -> [Range<u64>; 2] {
+        self.locate_blocks(&find_covering_blocks(bytes))
+    }
+
     /// Returns those of `blocks` whose `data` does not match `table`.
     fn find_corrupt_blocks(&self, blocks: Range<u64>, table: &[u8], data: &[u8]) -> Vec<u64> {
         data.chunks(BLOCK_BYTES as usize)
@@ -144,9 +147,7 @@ impl BlobReader<'_> {
     pub fn prefetch_parts(&mut self, parts: impl Iterator<Item = (Blob, Range<u64>)>) {
         let mut ranges: Vec<_> = parts
             .filter(|(_, bytes)| bytes.end - bytes.start < self.0.min_direct_bytes)
-            .flat_map(|(blob, bytes)| {
-                blob.locate_blocks(&find_covering_blocks(&bytes)).map(|range| (blob.position.segment, range))
-            })
+            .flat_map(|(blob, bytes)| blob.locate_bytes(&bytes).map(|range| (blob.position.segment, range)))
             .collect();
         ranges.sort_unstable_by_key(|(segment, range)| (*segment, range.start));
         let is_adjacent = |left: &(u64, Range<u64>), right: &(u64, Range<u64>)| {
@@ -156,21 +157,6 @@ impl BlobReader<'_> {
             let (segment, start) = (group[0].0, group[0].1.start);
             let end = group.iter().map(|(_, range)| range.end).fold(start, u64::max);
             self.0.prefetch_range(segment, start..end);
-        }
-    }
-
-    /// Starts to read, as one range, those of `blobs` that no seek separates from `blob`.
-    pub fn prefetch_neighbours(&mut self, blob: &Blob, mut blobs: Vec<Blob>) {
-        let get_end = |blob: &Blob| blob.position.offset + compute_blob_size(blob.length);
-        blobs.retain(|other| other.position.segment == blob.position.segment);
-        blobs.sort_unstable_by_key(|other| other.position.offset);
-        let mut groups =
-            blobs.chunk_by(|left, right| right.position.offset <= get_end(left) + MAX_NEIGHBOUR_GAP_BYTES);
-        if let Some(group) = groups.find(|group| group.contains(blob)) {
-            self.0.prefetch_range(
-                blob.position.segment,
-                group[0].position.offset..get_end(&group[group.len() - 1]),
-            );
         }
     }
 

@@ -370,6 +370,11 @@ impl Pipeline {
 
     fn run_flush_stage(&self, engine: &Engine, state: &mut StateGuard<'_>) {
         state.flush_start = Some(Instant::now());
+        // The changes that arrive during the reads' slice join this flush.
+        let turn = engine
+            .scheduler
+            .is_seek_bound()
+            .then(|| self.run_unlocked(engine, state, || engine.scheduler.start_write_turn()));
         if state.last_flush_duration >= MIN_SLOW_FLUSH_DURATION {
             self.gather_changes(engine, state);
         }
@@ -385,6 +390,7 @@ impl Pipeline {
             }
             start_time.elapsed()
         });
+        drop(turn);
         state.flushed.append(&mut batches);
         (state.flush_start, state.last_flush_end) = (None, Some(Instant::now()));
     }

@@ -10,6 +10,7 @@ mod flash;
 mod formats;
 mod index_pages;
 mod model;
+mod scheduled_reads;
 mod seeks;
 mod shards;
 mod simulated_disk;

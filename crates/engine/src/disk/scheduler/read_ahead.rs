@@ -1,0 +1,145 @@
+//! Predicts which windows of the log are worth loading whole.
+//!
+//! Data that was written together is mostly read together. A window is profitable if its reads, one by one, would take the
+//! disk longer than one read of all of it. All costs are in bytes, and a seek counts as [`ReadCosts::get_seek_bytes`].
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+
+use super::SegmentRange;
+use super::costs::ReadCosts;
+
+pub(in crate::disk) const WINDOW_BYTES: u64 = 4 << 20;
+/// Only the first read of each such part of a window counts, since a repetition finds it in the page cache anyway.
+const UNIT_BYTES: u64 = WINDOW_BYTES / u128::BITS as u64;
+/// The page cache is assumed to hold this many windows for each disk.
+const MAX_WINDOW_COUNT: usize = 512;
+/// Limits how long the previous access pattern decides.
+const MAX_BALANCE: i64 = 6 * WINDOW_BYTES as i64;
+/// A stream is read in runs whose transfer takes this many times as long as their seek.
+const RUN_TO_SEEK_RATIO: u64 = 8;
+const MAX_RUN_WINDOW_COUNT: u64 = 8;
+
+#[derive(Default)]
+struct Window {
+    /// One bit for each unit that was read.
+    read_units: u128,
+    /// What its reads would have cost one by one.
+    separate_cost: u64,
+    /// Its load is queued, running or complete.
+    is_loaded: bool,
+}
+
+pub(super) struct ReadAhead {
+    windows_per_segment: u64,
+    /// By window number, which continues from one segment to the next.
+    windows: FxHashMap<u64, Window>,
+    eviction_order: VecDeque<u64>,
+    /// What loading every window at its first read would have saved.
+    balance: i64,
+}
+
+impl ReadAhead {
+    pub fn new(segment_bytes: u64) -> Self {
+        Self {
+            windows_per_segment: segment_bytes.div_ceil(WINDOW_BYTES),
+            windows: FxHashMap::default(),
+            eviction_order: VecDeque::new(),
+            balance: 0,
+        }
+    }
+
+    /// Returns the number of the window in which `range` starts.
+    pub fn find_window(&self, range: &SegmentRange) -> u64 {
+        let index = (range.offsets.start / WINDOW_BYTES).min(self.windows_per_segment - 1);
+        range.segment.wrapping_mul(self.windows_per_segment).wrapping_add(index)
+    }
+
+    /// The last window of a segment is longer, because a segment ends with the batch that crosses its size.
+    pub fn locate_window(&self, number: u64) -> SegmentRange {
+        let (segment, index) = (number / self.windows_per_segment, number % self.windows_per_segment);
+        let end_index = index + if index + 1 == self.windows_per_segment { 2 } else { 1 };
+        SegmentRange { segment, offsets: index * WINDOW_BYTES..end_index * WINDOW_BYTES }
+    }
+
+    fn add_balance(&mut self, change: i64) {
+        self.balance = (self.balance + change).clamp(-MAX_BALANCE, MAX_BALANCE);
+    }
+
+    fn get_or_insert_window(&mut self, number: u64, costs: &ReadCosts) -> &mut Window {
+        if !self.windows.contains_key(&number) {
+            if self.eviction_order.len() == MAX_WINDOW_COUNT {
+                self.eviction_order.pop_front().map(|oldest| self.windows.remove(&oldest));
+            }
+            self.eviction_order.push_back(number);
+            self.add_balance(-(compute_window_cost(costs) as i64));
+        }
+        self.windows.entry(number).or_default()
+    }
+
+    pub fn set_loaded(&mut self, number: u64, is_loaded: bool) {
+        self.windows.entry(number).and_modify(|window| window.is_loaded = is_loaded);
+    }
+
+    /// Notes that the page cache lacks a part of the window `number`, whose load is neither queued nor running.
+    pub fn record_eviction(&mut self, number: u64, costs: &ReadCosts) {
+        if let Some(window) = self.windows.get_mut(&number).filter(|window| window.is_loaded) {
+            *window = Window::default();
+            self.add_balance(-(compute_window_cost(costs) as i64));
+        }
+    }
+
+    /// Counts a read of `range`. Returns the windows after it that should be loaded before their first read.
+    pub fn record_read(&mut self, range: &SegmentRange, is_cached: bool, costs: &ReadCosts) -> Range<u64> {
+        let number = self.find_window(range);
+        // Data that a write has left in the page cache says nothing about read-ahead.
+        if is_cached && !self.windows.get(&number).is_some_and(|window| window.is_loaded) {
+            return 0..0;
+        }
+        let size = range.offsets.end - range.offsets.start;
+        let unit = 1 << ((range.offsets.start + size / 2) % WINDOW_BYTES / UNIT_BYTES);
+        let window = self.get_or_insert_window(number, costs);
+        if window.read_units & unit != 0 {
+            return 0..0;
+        }
+        let cost = costs.get_seek_bytes() + size.min(WINDOW_BYTES);
+        window.read_units |= unit;
+        window.separate_cost += cost;
+        self.add_balance(cost as i64);
+        self.plan_stream(number, costs)
+    }
+
+    fn plan_stream(&mut self, number: u64, costs: &ReadCosts) -> Range<u64> {
+        let run_length =
+            (RUN_TO_SEEK_RATIO * costs.get_seek_bytes()).div_ceil(WINDOW_BYTES).min(MAX_RUN_WINDOW_COUNT);
+        let preceding = (1..=2 * run_length).map_while(|distance| number.checked_sub(distance));
+        let stream_length = preceding.take_while(|number| self.is_profitable(*number, costs)).count() as u64;
+        // Random reads of several windows each leave no balance, and must not pass for a stream.
+        let max_count = if self.balance > 0 || stream_length == 2 * run_length {
+            run_length.min(2 * stream_length)
+        } else {
+            0
+        };
+        let is_new = |number: &u64| self.windows.get(number).is_none_or(|window| !window.is_loaded);
+        let count = (number + 1..=number + max_count).take_while(is_new).count() as u64;
+        let numbers = number + 1..number + 1 + count;
+        numbers.clone().for_each(|number| self.get_or_insert_window(number, costs).is_loaded = true);
+        numbers
+    }
+
+    /// Returns whether the reads of the window `number` so far would have paid for its load.
+    pub fn is_profitable(&self, number: u64, costs: &ReadCosts) -> bool {
+        self.windows.get(&number).is_some_and(|window| window.separate_cost >= compute_window_cost(costs))
+    }
+
+    /// Returns whether the reads of other windows suggest that the window `number` will be profitable.
+    pub fn predicts_profit(&self, number: u64, costs: &ReadCosts) -> bool {
+        self.balance > 0 || self.is_profitable(number.wrapping_sub(1), costs)
+    }
+}
+
+fn compute_window_cost(costs: &ReadCosts) -> u64 {
+    costs.get_seek_bytes() + WINDOW_BYTES
+}
