@@ -109,9 +109,14 @@ fn calls_on_a_file_without_any_copy_fail_and_it_can_be_deleted() {
         std::fs::read(&path).map(drop),
         handle.set_len(1),
     ];
-    assert_eq!(results.map(|result| result.unwrap_err().raw_os_error()), [Some(libc::EIO); 4]);
+    assert_eq!(results.map(|result| result.map_err(|error| error.raw_os_error())), [Err(Some(libc::EIO)); 4]);
     // The size is unknown, so it includes one unreadable byte. A size of zero would pass for an intact file.
-    wait_until("the loss is committed", || std::fs::metadata(&path).is_ok());
+    wait_until("the loss is committed", || {
+        let result =
+            std::fs::metadata(&path).map(|metadata| metadata.len()).map_err(|error| error.raw_os_error());
+        assert!(matches!(result, Ok(1) | Err(Some(libc::EIO))), "stat returned {result:?}");
+        result.is_ok()
+    });
     assert_eq!(std::fs::metadata(&path).unwrap().len(), 1);
     assert_eq!(std::fs::read(&path).unwrap_err().raw_os_error(), Some(libc::EIO));
     wait_until("the file is reported", || cluster.list_health_codes().contains(&"DATA_DAMAGED".into()));

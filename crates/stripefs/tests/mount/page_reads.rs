@@ -185,6 +185,16 @@ fn try_sendfile(file: &File) -> Option<Vec<u8>> {
     }
 }
 
+/// Like [`try_sendfile`] for a file that no call changes any more, so that `EINVAL` must end.
+fn wait_for_sendfile(file: &File) -> Vec<u8> {
+    let mut copy = None;
+    wait_until("sendfile succeeds", || {
+        copy = try_sendfile(file);
+        copy.is_some()
+    });
+    copy.unwrap()
+}
+
 /// The reply to the extension raises the kernel's size, also if the truncate was recalled before it.
 #[test]
 fn sendfile_returns_no_zeros_after_a_truncate_has_overtaken_an_extension() {
@@ -211,10 +221,10 @@ fn sendfile_returns_no_zeros_after_a_truncate_has_overtaken_an_extension() {
                 while rank / 2 % 2 == 0 && !extension.is_finished() {
                     try_sendfile(&file);
                 }
-                (extension.join().unwrap(), truncate.join().unwrap(), try_sendfile(&file)).2
+                (extension.join().unwrap(), truncate.join().unwrap(), wait_for_sendfile(&file)).2
             });
             let length = remote.metadata().unwrap().len() as usize;
-            assert_eq!(copy.map_or(length, |data| data.len()), length, "file {name}");
+            assert_eq!(copy.len(), length, "file {name}");
         }
     });
 }
@@ -238,5 +248,6 @@ fn sendfile_returns_no_zeros_during_a_remote_truncate() {
             },
             || remote.set_len(PAGE_SIZE as u64).unwrap(),
         );
+        assert!(wait_for_sendfile(&file) == read_content(&remote), "round {round}");
     }
 }
