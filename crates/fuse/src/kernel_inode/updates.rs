@@ -253,6 +253,9 @@ impl KernelInode {
         _ = self.context.connection.displace_replies(self.file);
         let (mut calls, mut check_time) = (FuturesUnordered::new(), Instant::now());
         while self.state.lock().get_refresh_size(attributes.size).is_some() {
+            if self.state.lock().take_stale_calls() {
+                calls.clear();
+            }
             if calls.len() < MAX_REFRESH_CALL_COUNT {
                 calls.push(self.start_refresh_call(call.clone(), last_page.clone()));
             }

@@ -516,7 +516,7 @@ impl CacheState {
     fn record_applied_reply(&mut self) {
         match self.unapplied_reply.take() {
             Some(UnappliedReply { is_overtaken: true, kind, end, .. }) => {
-                self.widen_size(match kind {
+                self.record_overtaken_size(match kind {
                     ReplyKind::Forced { size, .. } => size,
                     _ => end.max(self.size.min),
                 });

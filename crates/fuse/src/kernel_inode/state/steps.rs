@@ -50,6 +50,8 @@ pub(super) struct Update {
     old_max_size: u64,
     /// The end of this mount's writes that have completed since the query began.
     pub(super) local_end: u64,
+    /// An overtaken reply or step may have changed the kernel's size after the running calls of the refresh have read it.
+    pub(super) has_stale_calls: bool,
 }
 
 impl CacheState {
@@ -192,7 +194,7 @@ impl CacheState {
 
     fn create_update(&self) -> Update {
         let (version, old_max_size) = (self.requested_version, self.size.max);
-        Update { version, phase: Phase::Querying, old_max_size, local_end: 0 }
+        Update { version, phase: Phase::Querying, old_max_size, local_end: 0, has_stale_calls: false }
     }
 
     /// Returns `None` if the update has ended.
@@ -304,11 +306,22 @@ impl CacheState {
 
     /// Records that a step may have given the kernel `size` after a forced reply or a later update.
     pub(crate) fn record_overtaken_step(&mut self, size: u64) {
-        self.widen_size(size);
+        self.record_overtaken_size(size);
         if let Some(reply) = &mut self.unapplied_reply {
             reply.is_overtaken = true;
         }
         self.request_update();
+    }
+
+    /// Records that the kernel may have got `size` after a reply to a refresh.
+    pub(super) fn record_overtaken_size(&mut self, size: u64) {
+        self.widen_size(size);
+        self.update.iter_mut().for_each(|update| update.has_stale_calls = true);
+    }
+
+    /// Precedes each call of a refresh. Returns whether the results of the earlier ones must be discarded.
+    pub(crate) fn take_stale_calls(&mut self) -> bool {
+        self.update.as_mut().is_some_and(|update| std::mem::take(&mut update.has_stale_calls))
     }
 
     /// Returns the size for the reply of a refresh that has queried `size`, or `None` if the refresh is obsolete.
@@ -329,6 +342,9 @@ impl CacheState {
         now: Instant,
     ) -> bool {
         let Some(max_size) = self.get_refresh_size(size) else { return true };
+        if self.update.is_some_and(|update| update.has_stale_calls) {
+            return false;
+        }
         if !has_permissions || !(size..=max_size).contains(&cached_size) {
             // Each write that completes displaces a reply, and the lock stops them.
             self.needs_lock = true;

@@ -47,6 +47,7 @@ impl Driver {
                 }
                 Step::Raise { size, .. } => self.state.record_raise(size, self.now),
                 Step::Refresh => {
+                    self.state.take_stale_calls();
                     assert!(self.state.record_refresh((size, PERMISSIONS), (size, true), self.now))
                 }
                 Step::Inflate => self.state.record_inflation(true),
@@ -420,6 +421,27 @@ fn extension_that_a_refresh_has_overtaken_still_bounds_the_size() {
     assert_eq!((driver.state.get_max_size(), driver.state.get_overtaken_extension_end()), (Some(2), 8));
     driver.state.add_lock_holder(LockHolder::Other);
     assert_eq!((driver.state.get_max_size(), driver.state.get_overtaken_extension_end()), (Some(8), 0));
+}
+
+#[test]
+fn refresh_discards_a_status_from_before_an_overtaken_extension() {
+    let apply_extensions: [fn(&mut CacheState); 2] =
+        [|state| state.add_lock_holder(LockHolder::Other), |state| state.record_overtaken_step(8)];
+    for apply_extension in apply_extensions {
+        let mut driver = Driver::open(HandleUse::Append, 4);
+        driver.state.record_pages();
+        driver.state.record_allocation(8, driver.state.get_version(), driver.now);
+        driver.change_remotely(2);
+        driver.run_steps();
+        driver.now += LOCK_TIMEOUT;
+        assert_eq!(driver.state.begin_step(driver.now), Some(Step::Refresh));
+        driver.state.take_stale_calls();
+        apply_extension(&mut driver.state);
+        assert!(!driver.state.record_refresh((2, PERMISSIONS), (2, true), driver.now));
+        assert_eq!(driver.state.get_max_size(), Some(8));
+        assert!(driver.state.take_stale_calls());
+        assert!(driver.state.record_refresh((2, PERMISSIONS), (2, true), driver.now));
+    }
 }
 
 #[test]
