@@ -33,7 +33,9 @@ pub(crate) fn check_barrier(
     let has_clean_copy = record.get_clean_copy().is_some();
     if !has_clean_copy && record.seal_state != SealState::Sealed {
         // The record would have to keep each truncate for the return of that object.
-        let lost = record.list_current_objects().find(|object| object.is_lost());
+        // Routes report a loss before it is committed.
+        let lost =
+            record.list_current_objects().find(|object| object.is_lost() || is_object_lost(cluster, object));
         return match (lost, cause) {
             (Some(object), BarrierCause::Truncate { .. }) => {
                 Err(MetadataError::ObjectLost { file, object: object.id })

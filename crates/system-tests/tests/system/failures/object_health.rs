@@ -84,6 +84,18 @@ async fn an_open_file_keeps_its_intact_stripes_and_has_no_known_end() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_truncate_of_an_open_file_fails_before_the_loss_of_its_object_is_committed() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let writer = open_striped(&client, 2).await;
+    writer.write_at(0, create_data(1, 2 * UNIT + 10)).await.unwrap();
+    let servers = stop_second_object(&cluster, &client, writer.get_id()).await;
+    set_server_state(&client, &servers, ServerState::Removed).await;
+    assert_eq!(writer.set_size(1).await.map(drop).map_err(|error| error.get_errno()), Err(libc::EIO));
+    assert_eq!(read_range(&open_reader(&cluster).await, 0, UNIT).await, Ok(vec![(1, UNIT)]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_size_of_a_file_that_may_continue_in_a_lost_object_includes_an_unreadable_byte() {
     let cluster = Cluster::start().await;
     let (client, _) = cluster.start_client(WaitPolicy::Forever);
