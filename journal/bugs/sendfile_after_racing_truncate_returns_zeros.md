@@ -38,6 +38,10 @@ The first version was still wrong in 2 to 4 of 320 rounds beside a second `sendf
 
 With the first three, 1 of 1,280 rounds was wrong, with four 1 of 3,840, and with all five none of 9,600. The reproducer had no difference in 390 rounds.
 
+**A sixth gap.** On three overloaded CPUs the test still failed in 6 of 12 runs. A trace showed a call of the refresh whose result arrived after the overtaken write had raised the
+size, but which had read the size before. The refresh ended on it, and the kernel kept the larger size. The first guess, that the refresh itself had raised the size to the write's end, was wrong.
+A refresh now discards the calls that were running when an overtaken reply or step was recorded (`refresh_discards_a_status_from_before_an_overtaken_extension`). Then 21 of 21 runs passed.
+
 **Stalls.** With loops of appends, `fallocate`, stores and `sendfile` beside remote truncates, calls then took up to 7.4 s, against 1.8 s for a release build of 0.4.0. Each read
 of the last page waited its own 0.5 s for a `fallocate` that waited for that page. Such reads now end as soon as a refresh has overtaken the extension, and the longest call took 2.1 s in two runs.
 
