@@ -19,6 +19,7 @@ pub use backups::{Backup, BackupDirectory};
 pub use chunk::{MAX_CHUNK_SIZE, get_chunk_range};
 pub use manifest::Manifest;
 pub use reader::CopyReader;
+pub use tier::keys::KeyFile;
 #[cfg(any(test, feature = "testing"))]
 pub use tier::memory::{MemoryTier, TierFaults};
 pub use tier::opener::TierOpener;

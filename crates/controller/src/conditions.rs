@@ -24,6 +24,10 @@ pub enum Condition {
     /// A write found too few servers in the pool.
     PoolShortage(String),
     TierOutage,
+    /// Uploads of chunks fail, whether or not other requests succeed.
+    TierUploadFailed,
+    /// The same for deletions of copies.
+    TierDeletionFailed,
     BackupFailed,
 }
 
@@ -33,7 +37,7 @@ impl Condition {
         match self {
             Self::DrainBlocked(_) | Self::RepairBlocked => Some(BLOCKER_LIFETIME),
             Self::PoolShortage(_) => Some(POOL_SHORTAGE_LIFETIME),
-            Self::TierOutage => Some(OUTAGE_LIFETIME),
+            Self::TierOutage | Self::TierUploadFailed | Self::TierDeletionFailed => Some(OUTAGE_LIFETIME),
             Self::BackupFailed => None,
         }
     }
@@ -62,7 +66,11 @@ pub struct ConditionTable(Mutex<BTreeMap<Condition, Entry>>);
 
 impl ConditionTable {
     pub fn report_condition(&self, condition: Condition, reason: String, now: BootTime) {
-        let delay = if condition == Condition::TierOutage { MIN_OUTAGE_DURATION } else { Duration::ZERO };
+        let is_outage = matches!(
+            condition,
+            Condition::TierOutage | Condition::TierUploadFailed | Condition::TierDeletionFailed
+        );
+        let delay = if is_outage { MIN_OUTAGE_DURATION } else { Duration::ZERO };
         self.report_with_delay(condition, reason, now, delay);
     }
 

@@ -88,7 +88,7 @@ pub struct Controller {
     pub(crate) copy_count_lock: tokio::sync::Mutex<()>,
     /// A copy of the stored row, so that a heartbeat reads no disk.
     pub(crate) tier: Mutex<Option<TierRecord>>,
-    pub(crate) hung_servers: crate::archive::hung_servers::HungServers,
+    pub(crate) tier_load: crate::archive::TierLoad,
     pub(crate) manifest_queue_change: Notify,
     pub(crate) membership_summary: Mutex<Option<stripefs_protocol::inventory::MembershipSummary>>,
     pub(crate) history_budget: crate::history_budget::HistoryBudget,
@@ -154,7 +154,7 @@ impl Controller {
             orphan_check_lock: Default::default(),
             copy_count_lock: Default::default(),
             tier: Mutex::new(tier),
-            hung_servers: Default::default(),
+            tier_load: Default::default(),
             manifest_queue_change: Notify::new(),
             membership_summary: Mutex::default(),
             history_budget: Default::default(),

@@ -3,6 +3,7 @@
 //! A [`FairQueue`] decides who is next. A [`CreditPool`] puts one in front of a resource, and admits only a [`Window`]
 //! of bytes, so that the resource's own FIFO queue stays short.
 
+mod adaptive_timeout;
 mod backoff;
 mod class;
 mod class_pacer;
@@ -15,6 +16,7 @@ mod speed;
 mod token_bucket;
 mod window;
 
+pub use adaptive_timeout::AdaptiveTimeout;
 pub use backoff::Backoff;
 pub use class::{Class, Flow, MAX_SMALL_BYTES};
 pub use class_pacer::ClassPacer;

@@ -38,6 +38,8 @@ pub struct S3Faults {
     pub error_interval: u64,
     /// Every nth response with chunk data has a flipped bit. 0 is never.
     pub corruption_interval: u64,
+    /// `DeleteObjects` gets status 501.
+    pub lacks_bulk_delete: bool,
 }
 
 #[derive(Default)]
@@ -45,6 +47,7 @@ struct State {
     faults: Mutex<S3Faults>,
     /// The objects whose keys end with this are in Glacier.
     cold_suffix: Mutex<Option<&'static str>>,
+    session_token: Mutex<Option<&'static str>>,
     link_idle_time: Mutex<Option<Instant>>,
     request_count: AtomicU64,
     chunk_read_count: AtomicU64,
@@ -80,6 +83,14 @@ async fn answer_request(
         return Err("injected error");
     } else if number.is_multiple_of(faults.error_interval) {
         return Ok(Response::builder().status(StatusCode::SERVICE_UNAVAILABLE).body(Body::empty()).unwrap());
+    }
+    let token = request.headers().get("x-amz-security-token").and_then(|token| token.to_str().ok());
+    if token != *state.session_token.lock().unwrap() {
+        // Like AWS, it repeats the token.
+        let response = s3s::s3_error!(ExpiredToken, "the token {token:?} has expired").to_http_response();
+        return response.map_err(|_| "the error has no encoding");
+    } else if faults.lacks_bulk_delete && request.method() == Method::POST {
+        return s3s::s3_error!(NotImplemented).to_http_response().map_err(|_| "the error has no encoding");
     }
     let is_read = request.method() == Method::GET;
     if is_read
@@ -143,6 +154,18 @@ impl S3Server {
         fs::write(&path, format!("access_key_id = \"{ACCESS_KEY_ID}\"\nsecret_access_key = \"{secret}\"\n"))
             .unwrap();
         fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+    }
+
+    /// Refuses all requests without `token`.
+    pub fn set_session_token(&self, token: &'static str) {
+        *self.state.session_token.lock().unwrap() = Some(token);
+    }
+
+    pub fn write_temporary_keys(&self, token: &str) {
+        let keys =
+            format!("access_key_id = \"{ACCESS_KEY_ID}\"\nsecret_access_key = \"{SECRET_ACCESS_KEY}\"\n");
+        fs::write(self.directory.path().join("keys.toml"), format!("{keys}session_token = \"{token}\"\n"))
+            .unwrap();
     }
 
     /// Returns the arguments that name the tier.

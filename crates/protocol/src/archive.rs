@@ -65,13 +65,22 @@ pub enum TierLocation {
         prefix: String,
         keys: AccessKeys,
     },
+    /// Each machine reads the keys from its own `key_path`, and follows changes of that file. Needs version 5.
+    S3WithKeyFile {
+        endpoint: String,
+        region: String,
+        bucket: String,
+        prefix: String,
+        key_path: PathBuf,
+    },
 }
 
 impl fmt::Display for TierLocation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Directory { path, .. } => path.display().fmt(formatter),
-            Self::S3 { endpoint, bucket, prefix, .. } => {
+            Self::S3 { endpoint, bucket, prefix, .. }
+            | Self::S3WithKeyFile { endpoint, bucket, prefix, .. } => {
                 write!(formatter, "s3://{bucket}/{prefix} at {endpoint}")
             }
         }

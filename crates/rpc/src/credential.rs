@@ -17,8 +17,9 @@ use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{self, cipher_suite, kx_group};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::Role;
@@ -164,12 +165,14 @@ impl Credential {
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         // All servers share `SERVER_NAME`, so a session ticket would mostly reach the wrong one.
         client_config.resumption = Resumption::disabled();
+        client_config.time_provider = Arc::new(FixedTime);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
         let mut server_config = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(vec![certificate], key)?;
         server_config.send_tls13_tickets = 0;
+        server_config.time_provider = Arc::new(FixedTime);
         Ok(Self {
             pem,
             cluster_id,
@@ -185,6 +188,17 @@ impl Credential {
 impl fmt::Debug for Credential {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Credential(role={:?}, name={:?})", self.role, self.name)
+    }
+}
+
+/// Certificates are valid from 1975 to 4096, so checking them against the wall clock could only fail after its reset.
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        const START_OF_2026: std::time::Duration = std::time::Duration::from_secs(1_767_225_600);
+        Some(UnixTime::since_unix_epoch(START_OF_2026))
     }
 }
 
@@ -242,4 +256,17 @@ fn read_secret_file<T>(
     let secret = result.map_err(|cause| CredentialError::Invalid { path: path.to_owned(), cause })?;
     // Whoever can read a credential can act as any user.
     if mode & 0o077 == 0 { Ok(secret) } else { Err(CredentialError::Exposed { path: path.to_owned(), mode }) }
+}
+
+#[cfg(test)]
+mod time_tests {
+    use super::*;
+
+    #[test]
+    fn neither_end_of_a_connection_reads_the_wall_clock() {
+        let credential = Authority::generate().unwrap().issue_credential(Role::Server, "server").unwrap();
+        for provider in [&credential.client_config.time_provider, &credential.server_config.time_provider] {
+            assert_eq!(provider.current_time(), FixedTime.current_time());
+        }
+    }
 }

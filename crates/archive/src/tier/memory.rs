@@ -1,18 +1,24 @@
 //! A deterministic tier in memory, with injected faults.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use stripefs_layout::BootTime;
 use stripefs_protocol::archive::ArchiveError;
 use stripefs_runtime::Runtime;
 
 use super::{Listing, Tier};
 use crate::Result;
+
+/// Concurrent transfers alternate in slices of this size, as connections share a link.
+const SLICE_SIZE: u64 = 1024;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TierFaults {
@@ -29,6 +35,12 @@ struct State {
     objects: BTreeMap<String, Bytes>,
     faults: TierFaults,
     is_full: bool,
+    is_undeletable: bool,
+    bandwidth: Option<NonZeroU64>,
+    /// Of the link for reads, and of that for writes.
+    idle_times: [BootTime; 2],
+    /// Each running transfer has a clone.
+    transfer_token: Arc<()>,
     read_bytes: u64,
     written_bytes: u64,
 }
@@ -51,6 +63,35 @@ impl MemoryTier {
 
     pub fn set_full(&self, is_full: bool) {
         self.state.lock().is_full = is_full;
+    }
+
+    pub fn set_undeletable(&self, is_undeletable: bool) {
+        self.state.lock().is_undeletable = is_undeletable;
+    }
+
+    /// All transfers in one direction share `bytes_per_second`.
+    pub fn set_bandwidth(&self, bytes_per_second: Option<NonZeroU64>) {
+        self.state.lock().bandwidth = bytes_per_second;
+    }
+
+    pub fn count_transfers(&self) -> usize {
+        Arc::strong_count(&self.state.lock().transfer_token) - 1
+    }
+
+    /// Less than a slice takes no time.
+    async fn wait_for_link(&self, is_write: bool, length: usize) {
+        let _token = self.state.lock().transfer_token.clone();
+        for _ in 0..length as u64 / SLICE_SIZE {
+            let delay = {
+                let (mut state, now) = (self.state.lock(), self.runtime.get_boot_time());
+                let Some(bandwidth) = state.bandwidth else { return };
+                let idle_time = &mut state.idle_times[usize::from(is_write)];
+                *idle_time =
+                    now.max(*idle_time) + Duration::from_secs_f64(SLICE_SIZE as f64 / bandwidth.get() as f64);
+                *idle_time - now
+            };
+            self.runtime.sleep(delay).await;
+        }
     }
 
     /// Gives `change` the objects, without delay or faults.
@@ -92,7 +133,8 @@ impl Tier for MemoryTier {
         if self.state.lock().is_full {
             return Box::pin(std::future::ready(Err(ArchiveError::Unavailable("no space is left".into()))));
         }
-        Box::pin(self.run_request(move |state| {
+        let transfer = self.wait_for_link(true, data.len());
+        let request = self.run_request(move |state| {
             if !state.objects.contains_key(key) && self.draw_event(state.faults.write_corruption_percent) {
                 let mut corrupt = data.to_vec();
                 let index = self.runtime.get_random() as usize % corrupt.len().max(1);
@@ -101,7 +143,8 @@ impl Tier for MemoryTier {
             }
             state.written_bytes += data.len() as u64;
             state.objects.insert(key.into(), data);
-        }))
+        });
+        Box::pin(transfer.then(|()| request))
     }
 
     fn read_object<'a>(
@@ -109,13 +152,18 @@ impl Tier for MemoryTier {
         key: &'a str,
         range: Option<Range<u64>>,
     ) -> BoxFuture<'a, Result<Option<Bytes>>> {
-        Box::pin(self.run_request(move |state| {
+        let request = self.run_request(move |state| {
             let (object, range) = (state.objects.get(key)?, range.unwrap_or(0..u64::MAX));
             let clamp = |offset: u64| offset.min(object.len() as u64) as usize;
             let data = object.slice(clamp(range.start)..clamp(range.end));
             state.read_bytes += if key.ends_with("/update") { 0 } else { data.len() as u64 };
             Some(data)
-        }))
+        });
+        Box::pin(async move {
+            let data = request.await?;
+            self.wait_for_link(false, data.as_ref().map_or(0, Bytes::len)).await;
+            Ok(data)
+        })
     }
 
     fn list_directory<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<Listing>> {
@@ -139,6 +187,9 @@ impl Tier for MemoryTier {
     }
 
     fn delete_directory<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<()>> {
+        if self.state.lock().is_undeletable {
+            return Box::pin(std::future::ready(Err(ArchiveError::Unavailable("access is denied".into()))));
+        }
         let prefix = format!("{directory}/");
         Box::pin(self.run_request(move |state| state.objects.retain(|key, _| !key.starts_with(&prefix))))
     }

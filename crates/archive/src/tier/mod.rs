@@ -1,5 +1,6 @@
 //! The interface to a store of objects, and its implementations.
 
+pub mod keys;
 #[cfg(any(test, feature = "testing"))]
 pub mod memory;
 pub mod opener;

@@ -4,81 +4,132 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{
-    ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig, StaticCredentialProvider,
-};
-use stripefs_protocol::archive::{AccessKeys, ArchiveError, TierLocation};
+use object_store::{ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use stripefs_flow::AdaptiveTimeout;
+use stripefs_protocol::archive::{ArchiveError, TierLocation};
+use stripefs_runtime::Runtime;
 use tokio::sync::Semaphore;
 
+use super::keys::KeyProvider;
 use super::{Listing, Tier};
 use crate::Result;
 
-/// Long enough for a chunk on a slow link. Callers repeat a request that fails.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
+/// An S3 request fails once no byte of its response has arrived for this long. Callers repeat it.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(300);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_RETRY_COUNT: usize = 2;
 /// A file system that hangs must not take all blocking threads, which the server's own disks need too.
 const MAX_DIRECTORY_REQUEST_COUNT: usize = 64;
 /// Each request takes a connection, and a silent service must not take all file descriptors.
 const MAX_S3_REQUEST_COUNT: usize = 512;
 
+struct Bucket {
+    keys: Arc<KeyProvider>,
+    /// Has no timeout of its own, since a response begins only after the whole upload.
+    upload_store: Box<dyn ObjectStore>,
+    upload_timeout: AdaptiveTimeout,
+    lacks_bulk_delete: AtomicBool,
+}
+
+enum Backend {
+    Directory(PathBuf),
+    Bucket(Bucket),
+}
+
 struct StoreTier {
+    /// For a bucket, it deletes each object with a request of its own.
     store: Box<dyn ObjectStore>,
-    directory: Option<PathBuf>,
-    /// An S3 server's error messages can repeat these.
-    keys: Option<AccessKeys>,
+    backend: Backend,
     request_slots: Semaphore,
 }
 
-/// Sends no request, but may block on a directory's file system.
+/// Sends no request, but may block on the file system of a directory or a key file.
 pub fn open_tier(location: &TierLocation) -> Result<Arc<dyn Tier>> {
     let convert_error = |error: object_store::Error| ArchiveError::Unavailable(error.to_string());
-    match location {
+    let (endpoint, region, bucket, prefix, keys) = match location {
         TierLocation::Directory { path } => {
             let store = LocalFileSystem::new_with_prefix(path).map_err(convert_error)?.with_fsync(true);
-            let tier = StoreTier {
+            return Ok(Arc::new(StoreTier {
                 store: Box::new(store),
-                directory: Some(path.clone()),
-                keys: None,
+                backend: Backend::Directory(path.clone()),
                 request_slots: Semaphore::new(MAX_DIRECTORY_REQUEST_COUNT),
-            };
-            Ok(Arc::new(tier))
+            }));
         }
         TierLocation::S3 { endpoint, region, bucket, prefix, keys } => {
-            let credential = AwsCredential {
-                key_id: keys.access_key_id.clone(),
-                secret_key: keys.secret_access_key.clone(),
-                token: None,
-            };
-            let options = ClientOptions::new()
-                .with_allow_http(endpoint.starts_with("http://"))
-                .with_timeout(REQUEST_TIMEOUT);
-            // With a provider and an endpoint, the builder reads no environment and asks no other service.
-            let store = AmazonS3Builder::new()
-                .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
-                .with_endpoint(endpoint)
-                .with_region(region)
-                .with_bucket_name(bucket)
-                .with_client_options(options)
-                .with_retry(RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() })
-                .build()
-                .map_err(convert_error)?;
-            let store = Box::new(PrefixStore::new(store, prefix.as_str()));
-            Ok(Arc::new(StoreTier {
-                store,
-                directory: None,
-                keys: Some(keys.clone()),
-                request_slots: Semaphore::new(MAX_S3_REQUEST_COUNT),
-            }))
+            (endpoint, region, bucket, prefix, KeyProvider::from_keys(keys.clone()))
         }
+        TierLocation::S3WithKeyFile { endpoint, region, bucket, prefix, key_path } => (
+            endpoint,
+            region,
+            bucket,
+            prefix,
+            KeyProvider::from_file(key_path).map_err(ArchiveError::Unavailable)?,
+        ),
+    };
+    let keys = Arc::new(keys);
+    let options = ClientOptions::new()
+        .with_allow_http(endpoint.starts_with("http://"))
+        .with_connect_timeout(CONNECT_TIMEOUT)
+        .with_timeout_disabled();
+    // With a provider and an endpoint, the builder reads no environment and asks no other service.
+    let builder = AmazonS3Builder::new()
+        .with_credentials(keys.clone())
+        .with_endpoint(endpoint)
+        .with_region(region)
+        .with_bucket_name(bucket)
+        .with_retry(RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() });
+    let build_store = |builder: AmazonS3Builder| -> Result<Box<dyn ObjectStore>> {
+        Ok(Box::new(PrefixStore::new(builder.build().map_err(convert_error)?, prefix.as_str())))
+    };
+    let upload_store = build_store(builder.clone().with_client_options(options.clone()))?;
+    let options = options.with_read_timeout(SILENCE_TIMEOUT);
+    let (upload_timeout, lacks_bulk_delete) = Default::default();
+    Ok(Arc::new(StoreTier {
+        store: build_store(builder.with_client_options(options).with_disable_bulk_delete(true))?,
+        backend: Backend::Bucket(Bucket { keys, upload_store, upload_timeout, lacks_bulk_delete }),
+        request_slots: Semaphore::new(MAX_S3_REQUEST_COUNT),
+    }))
+}
+
+async fn delete_objects(store: &dyn ObjectStore, directory: &str) -> object_store::Result<()> {
+    let paths = store.list(Some(&directory.into())).map_ok(|object| object.location);
+    store.delete_stream(paths.boxed()).try_for_each(async |_| Ok(())).await
+}
+
+impl Bucket {
+    /// Runs `request`, which uses `upload_store`, with a timeout that follows the duration of earlier ones.
+    async fn run_upload<T>(
+        &self,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> object_store::Result<T> {
+        let runtime = Runtime::from_tokio(tokio::runtime::Handle::current());
+        let start_time = runtime.get_boot_time();
+        let timeout = self.upload_timeout.get_timeout(SILENCE_TIMEOUT, start_time);
+        let result = runtime.run_with_timeout(timeout, request).await;
+        self.upload_timeout.record_request(start_time, runtime.get_boot_time());
+        result.map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?
+    }
+
+    /// Services without `DeleteObjects` refuse it in many ways, so any error leads to single deletions by `store`.
+    async fn delete_directory(&self, store: &dyn ObjectStore, directory: &str) -> object_store::Result<()> {
+        if !self.lacks_bulk_delete.load(Ordering::Relaxed)
+            && self.run_upload(delete_objects(&*self.upload_store, directory)).await.is_ok()
+        {
+            return Ok(());
+        }
+        let result = delete_objects(store, directory).await;
+        self.lacks_bulk_delete.store(result.is_ok(), Ordering::Relaxed);
+        result
     }
 }
 
@@ -103,8 +154,8 @@ impl StoreTier {
         {
             message = format!("{message}: {cause}");
         }
-        for key in self.keys.iter().flat_map(|keys| [&keys.secret_access_key, &keys.access_key_id]) {
-            message = message.replace(key, "<redacted>");
+        if let Backend::Bucket(bucket) = &self.backend {
+            message = bucket.keys.prepare_error_message(message);
         }
         ArchiveError::Unavailable(message.escape_debug().collect())
     }
@@ -129,7 +180,11 @@ fn read_subdirectories(path: &std::path::Path) -> io::Result<Listing> {
 impl Tier for StoreTier {
     fn write_object<'a>(&'a self, key: &'a str, data: Bytes) -> BoxFuture<'a, Result<()>> {
         self.run_request(async move {
-            let result = self.store.put(&key.into(), data.into()).await;
+            let (path, payload) = (key.into(), data.into());
+            let result = match &self.backend {
+                Backend::Directory(_) => self.store.put(&path, payload).await,
+                Backend::Bucket(bucket) => bucket.run_upload(bucket.upload_store.put(&path, payload)).await,
+            };
             result.map(drop).map_err(|error| self.convert_error(error))
         })
     }
@@ -169,7 +224,8 @@ impl Tier for StoreTier {
             let mut entries = Listing::from_iter(
                 entries.filter_map(|(path, size)| Some((path.filename()?.to_owned(), size))),
             );
-            if let Some(path) = self.directory.as_ref().map(|root| root.join(directory)) {
+            if let Backend::Directory(root) = &self.backend {
+                let path = root.join(directory);
                 let result = tokio::task::spawn_blocking(move || read_subdirectories(&path)).await;
                 match result.map_err(io::Error::other).flatten() {
                     Err(error) if error.kind() != io::ErrorKind::NotFound => {
@@ -185,11 +241,13 @@ impl Tier for StoreTier {
     }
 
     fn check_presence<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<()>> {
+        // A missing bucket fails even an empty listing, but looks like a missing object to a read.
+        let Backend::Directory(root) = &self.backend else {
+            return Box::pin(
+                async move { self.list_directory(&format!("{directory}/empty")).await.map(drop) },
+            );
+        };
         self.run_request(async move {
-            // A missing bucket fails even an empty listing, but looks like a missing object to a read.
-            let Some(root) = &self.directory else {
-                return self.list_directory(&format!("{directory}/empty")).await.map(drop);
-            };
             let path = root.join(directory);
             let result = tokio::fs::metadata(&path).await;
             result.map(drop).map_err(|error| ArchiveError::Unavailable(format!("{path:?}: {error}")))
@@ -198,10 +256,12 @@ impl Tier for StoreTier {
 
     fn delete_directory<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<()>> {
         self.run_request(async move {
-            let Some(root) = &self.directory else {
-                let paths = self.store.list(Some(&directory.into())).map_ok(|object| object.location);
-                let result = self.store.delete_stream(paths.boxed()).try_for_each(async |_| Ok(())).await;
-                return result.map_err(|error| self.convert_error(error));
+            let root = match &self.backend {
+                Backend::Directory(root) => root,
+                Backend::Bucket(bucket) => {
+                    let result = bucket.delete_directory(&*self.store, directory).await;
+                    return result.map_err(|error| self.convert_error(error));
+                }
             };
             // A listing omits the temporary file of a write that a crash interrupted.
             let path = root.join(directory);

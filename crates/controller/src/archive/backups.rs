@@ -10,7 +10,6 @@ use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::{CallError, Lane};
 
-use super::TIER_CALL_TIMEOUT;
 use crate::Controller;
 use crate::conditions::Condition;
 
@@ -49,12 +48,7 @@ impl Controller {
             .get_tier()
             .ok_or_else(|| refuse("the cluster has none; `stripefs tier configure` sets one"))?;
         let address = self.choose_server(None).ok_or_else(|| refuse("no storage server is up"))?;
-        let reply = self.call_storage_with_timeout(
-            address,
-            Lane::Background,
-            build_call(tier.revision),
-            TIER_CALL_TIMEOUT,
-        );
+        let reply = self.send_tier_call(address, Lane::Background, build_call(tier.revision));
         reply.await.map_err(|error| match error {
             CallError::Service(StorageError::Archive(ArchiveError::BackupExists { .. })) => {
                 refuse(&error.to_string())

@@ -1,5 +1,6 @@
 //! Runs an archive or release job. It starts from the record alone, so it resumes after any interruption.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,9 @@ use stripefs_controller_state::record::{FileRecord, SealState};
 use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, FileId, MigrationId, ObjectId};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::archive::{ArchiveCopy, ArchiveError, ChunkRun, FileDescription};
+use stripefs_protocol::archive::{
+    AccessTier, ArchiveCopy, ArchiveError, ChunkRun, FileDescription, TierAction,
+};
 use stripefs_protocol::metadata::{
     GetLayout, LayoutGrant, MetadataError, MigrationPhase, Route, RouteFailure,
 };
@@ -19,6 +22,7 @@ use stripefs_protocol::storage::{ObjectAccess, StatObject, StorageError};
 use stripefs_protocol::timing::{SESSION_POLL_INTERVAL, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::{CallError, Lane};
 
+use super::transfers::{Transfer, TransferWindow};
 use crate::Controller;
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
@@ -114,13 +118,34 @@ impl Job {
         Ok(self.controller.load_file(self.file)?)
     }
 
-    /// Returns how many chunks may be transferred at once.
+    /// Returns how many chunks may be transferred, or wait for the tier's windows, at once.
     pub(super) fn get_chunk_window(&self) -> JobResult<usize> {
         let window = 2 * self.load_record()?.objects.len();
         Ok(match self.bandwidth_limit {
             Some(_) => 1,
             None => window.clamp(MIN_RUNNING_CHUNK_COUNT, MAX_RUNNING_CHUNK_COUNT),
         })
+    }
+
+    pub(super) async fn admit_transfer<'a>(&'a self, window: &'a TransferWindow, size: u64) -> Transfer<'a> {
+        let controller = &self.controller;
+        window.admit_transfer(&controller.runtime, self.file, size, controller.get_max_transfer_count()).await
+    }
+
+    /// Has a server other than `avoided` read `chunk`, and check each block.
+    pub(super) async fn read_chunk(
+        &self,
+        copy: ArchiveCopy,
+        chunk: ChunkRun,
+        avoided: Option<SocketAddr>,
+    ) -> Result<(), CallError<StorageError>> {
+        let (controller, size) = (&self.controller, get_data_length(copy, chunk));
+        let transfer = self.admit_transfer(&controller.tier_load.downloads, size).await;
+        let build_call =
+            |tier_revision| AccessTier { tier_revision, action: TierAction::VerifyChunk(copy, chunk) };
+        controller.call_tier(controller.choose_server(avoided), build_call).await?;
+        transfer.complete_transfer(size);
+        Ok(())
     }
 
     /// Waits until the bandwidth limit permits the `length` bytes whose transfer began at `start_time`.

@@ -5,23 +5,26 @@
 
 mod backups;
 pub mod collection;
-pub mod hung_servers;
+mod hung_servers;
 pub mod job;
 pub mod manifests;
 pub mod requests;
 pub mod tier;
+mod transfers;
 pub mod unknown_copies;
 mod upload;
 mod verification;
 
+use std::any::Any;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
 
+use stripefs_flow::AdaptiveTimeout;
 use stripefs_layout::ObjectId;
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_protocol::Call;
-use stripefs_protocol::archive::ArchiveError;
+use stripefs_protocol::archive::{AccessTier, ArchiveError, TierAction, UploadChunk};
 use stripefs_protocol::metadata::ServerState;
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::{CallError, Lane};
@@ -29,11 +32,32 @@ use stripefs_rpc::{CallError, Lane};
 use crate::Controller;
 use crate::conditions::{Condition, OUTAGE_LIFETIME};
 
-/// Above the timeout of the tier's own requests. A server that dies ends its calls much earlier.
-const TIER_CALL_TIMEOUT: Duration = Duration::from_secs(600);
-/// An unanswered call counts as an outage from then on, unless other calls succeed.
+/// Above the least timeout of the tier's own requests. A server that dies ends its calls much earlier.
+const MIN_TIER_CALL_TIMEOUT: Duration = Duration::from_secs(600);
+/// An unanswered call counts as an outage from then on, unless other calls or reads of the marker succeed.
 const SILENT_CALL_DURATION: Duration = Duration::from_secs(30);
 const MAX_RELAY_COUNT: usize = 32;
+/// In each direction. It bounds the memory for chunks.
+const MAX_TRANSFER_COUNT_PER_SERVER: usize = 16;
+
+/// What this leader has measured about the tier.
+#[derive(Default)]
+pub(crate) struct TierLoad {
+    hung_servers: hung_servers::HungServers,
+    uploads: transfers::TransferWindow,
+    downloads: transfers::TransferWindow,
+    call_timeout: AdaptiveTimeout,
+}
+
+/// Returns the condition that only the success of a call of the same kind ends, and the name of that kind.
+fn find_own_condition(call: &dyn Any) -> Option<(Condition, &'static str)> {
+    match call.downcast_ref() {
+        Some(AccessTier { action: TierAction::DeleteCopy(_), .. }) => {
+            Some((Condition::TierDeletionFailed, "deletions"))
+        }
+        _ => call.is::<UploadChunk>().then_some((Condition::TierUploadFailed, "uploads")),
+    }
+}
 
 /// Returns the servers through which the primary of `object` may read the tier. They are spread over all IDs, since
 /// those that lack the tier were often added together.
@@ -64,6 +88,25 @@ impl Controller {
         index.map(|index| servers[index].1).or(avoided)
     }
 
+    fn get_max_transfer_count(&self) -> usize {
+        MAX_TRANSFER_COUNT_PER_SERVER
+            * self.cluster.read().servers.values().filter(|server| server.is_up).count()
+    }
+
+    /// Sends `call` with a timeout that follows the duration of earlier calls to the tier.
+    async fn send_tier_call<C: Call<Error = StorageError>>(
+        &self,
+        address: SocketAddr,
+        lane: Lane,
+        call: C,
+    ) -> Result<C::Response, CallError<StorageError>> {
+        let (call_timeout, start_time) = (&self.tier_load.call_timeout, self.runtime.get_boot_time());
+        let timeout = call_timeout.get_timeout(MIN_TIER_CALL_TIMEOUT, start_time);
+        let result = self.call_storage_with_timeout(address, lane, call, timeout).await;
+        call_timeout.record_request(start_time, self.runtime.get_boot_time());
+        result
+    }
+
     /// Sends the call that `build_call` builds from the revision of the tier's configuration.
     async fn call_tier<C: Call<Error = StorageError>>(
         &self,
@@ -76,10 +119,11 @@ impl Controller {
             ));
         };
         let call = build_call(tier.revision);
+        let own_condition = find_own_condition(&call);
         let mut reply = pin!(async {
             tokio::select! {
                 biased;
-                result = self.call_storage_with_timeout(address, Lane::Control, call, TIER_CALL_TIMEOUT) => result,
+                result = self.send_tier_call(address, Lane::Control, call) => result,
                 () = self.wait_for_hung_tier(address, tier.revision) => {
                     let reason = format!("it does not answer the storage server at {address}");
                     Err(CallError::Service(ArchiveError::Unavailable(reason).into()))
@@ -90,6 +134,7 @@ impl Controller {
         let result = loop {
             match self.runtime.run_with_timeout(timeout, &mut reply).await {
                 Ok(result) => break result,
+                Err(_) if self.was_marker_read_within(SILENT_CALL_DURATION) => {}
                 Err(_) => self.record_tier_outage(&format!(
                     "the archive tier has not answered a request for {SILENT_CALL_DURATION:?}"
                 )),
@@ -99,9 +144,16 @@ impl Controller {
         if let Err(CallError::Service(StorageError::Archive(error @ ArchiveError::Unavailable(_)))) = &result
         {
             self.record_tier_outage(&error.to_string());
-        }
-        if result.is_ok() {
+            if let Some((condition, kind)) = own_condition {
+                self.conditions.report_condition(
+                    condition,
+                    format!("{kind} fail: {error}"),
+                    self.runtime.get_boot_time(),
+                );
+            }
+        } else if result.is_ok() {
             self.conditions.remove_condition(&Condition::TierOutage);
+            own_condition.inspect(|(condition, _)| self.conditions.remove_condition(condition));
         }
         result
     }

@@ -27,7 +27,9 @@ impl Controller {
             archive: tier.archive,
             totals: ArchiveCounters::load(view)?.totals,
             failed_restores: FAILED_RESTORES.scan_rows(view, &(), None, MAX_FAILED_RESTORE_COUNT)?,
-            outage: self.conditions.get_reason(&Condition::TierOutage, now),
+            outage: [Condition::TierOutage, Condition::TierUploadFailed, Condition::TierDeletionFailed]
+                .iter()
+                .find_map(|condition| self.conditions.get_reason(condition, now)),
             backup_error: self.conditions.get_reason(&Condition::BackupFailed, now),
         }))
     }

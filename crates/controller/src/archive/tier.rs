@@ -18,8 +18,8 @@ use stripefs_rpc::{CallError, Lane};
 
 use crate::Controller;
 
-/// Two rounds of probes fit in a client's timeout.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Nothing is known yet about the latency of a new location. One that refuses a request fails at once.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_DEFAULT_TIER_DELAY: Duration = Duration::from_millis(50);
 const MAX_DEFAULT_TIER_DELAY: Duration = Duration::from_secs(2);
 
@@ -40,7 +40,11 @@ pub async fn apply_default_tier(controller: Arc<Controller>) {
 
 fn check_location(location: &TierLocation) -> Result<(), MetadataError> {
     let reason = match location {
-        TierLocation::Directory { path, .. } if !path.is_absolute() => format!("{path:?} is not absolute"),
+        TierLocation::Directory { path, .. } | TierLocation::S3WithKeyFile { key_path: path, .. }
+            if !path.is_absolute() =>
+        {
+            format!("{path:?} is not absolute")
+        }
         TierLocation::S3 { keys, .. }
             if keys.access_key_id.is_empty() || keys.secret_access_key.is_empty() =>
         {
@@ -63,6 +67,10 @@ impl Controller {
     async fn change_tier(&self, request: ConfigureTier, is_default: bool) -> Result<(), MetadataError> {
         let ConfigureTier { location, abandons_copies } = request;
         check_location(&location)?;
+        if matches!(location, TierLocation::S3WithKeyFile { .. }) && !self.get_cluster_version().is_current()
+        {
+            return Err(MetadataError::from_pending_finalization("a key file on the servers"));
+        }
         let (previous, has_copies) = self.read_state(|view, _| {
             Ok((TIER.get_row(view, &())?, !ARCHIVE_COPIES.scan_rows(view, &(), None, 1)?.is_empty()))
         })?;
@@ -128,7 +136,7 @@ impl Controller {
         tier: &TierConfiguration,
         call: C,
     ) -> Result<(), MetadataError> {
-        let reply = self.call_storage(*address, Lane::Control, call);
+        let reply = self.transport.call(*address, Lane::Control, call);
         let reason = match self.runtime.run_with_timeout(PROBE_TIMEOUT, reply).await {
             Ok(Ok(())) => return Ok(()),
             Ok(Err(CallError::Rpc(error))) => return Err(MetadataError::Unavailable(error.to_string())),

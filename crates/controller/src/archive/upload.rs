@@ -10,6 +10,8 @@ use stripefs_controller_state::record::tables::UPLOADED_CHUNKS;
 use stripefs_protocol::archive::{
     AccessTier, ArchiveCopy, ChunkRun, FileDescription, TierAction, UploadChunk, UploadOutcome,
 };
+use stripefs_protocol::storage::StorageError;
+use stripefs_rpc::CallError;
 
 use super::job::{
     CHANGED_DURING_UPLOAD, Job, JobError, JobResult, RECORD_INTERVAL, get_data_length, separate_damage,
@@ -65,7 +67,10 @@ impl Job {
             // The rows above are complete, and the label is true, only if the upload still exists.
             self.check_upload(copy)?;
             self.controller.call_tier(server, |tier_revision| AccessTier { tier_revision, action }).await?;
-            self.verify_write(server, TierAction::CheckCopy(copy.id), &rewrite_count).await?;
+            let build_call =
+                |tier_revision| AccessTier { tier_revision, action: TierAction::CheckCopy(copy.id) };
+            let result = self.controller.call_tier(self.controller.choose_server(server), build_call).await;
+            self.check_read_back(result, &rewrite_count)?;
             self.apply_change(JobChange::FinishUpload(copy.id)).await
         })
         .await
@@ -132,12 +137,14 @@ impl Job {
         is_first_attempt: bool,
         rewrite_count: &AtomicU32,
     ) -> JobResult<ChunkResult> {
+        let chunk_size = u64::from(copy.chunk_size);
+        let max_size = chunk_size.min(copy.size - index * chunk_size);
+        let transfer = self.admit_transfer(&self.controller.tier_load.uploads, max_size).await;
         let grant = self.fetch_grant(Vec::new()).await?;
         // The upload has outlived the grant's creation, so the grant's generation has the copy's content.
         self.check_upload(copy)?;
         // A primary of the chunk saves part of the network transfer. Chunks start at the same stripes, so the
         // choice varies within the chunk.
-        let chunk_size = u64::from(copy.chunk_size);
         let offset = index * chunk_size + self.controller.runtime.get_random() % chunk_size;
         let object = grant.layout.get_unit(offset).and_then(|unit| unit.object).filter(|_| is_first_attempt);
         let primary =
@@ -148,27 +155,25 @@ impl Job {
         let build_call = |tier_revision| UploadChunk { tier_revision, copy, index, grant: grant.clone() };
         match self.controller.call_tier(server, build_call).await? {
             UploadOutcome::Stored(chunk) => {
-                self.verify_write(server, TierAction::VerifyChunk(copy, chunk), rewrite_count).await?;
+                transfer.complete_transfer(get_data_length(copy, chunk));
+                self.check_read_back(self.read_chunk(copy, chunk, server).await, rewrite_count)?;
                 Ok((Some(chunk), index + 1))
             }
             UploadOutcome::Hole { end } if end >= copy.size => Ok((None, copy.size.div_ceil(chunk_size))),
             UploadOutcome::Hole { end } => Ok((None, (end / chunk_size).max(index + 1))),
             UploadOutcome::SourceFailed { object, error } => {
+                drop(transfer);
                 Err(self.handle_refusal(&grant, object, error).await)
             }
         }
     }
 
-    /// Another server than `writer` verifies, so that no cache or private directory of the writer can pass.
-    async fn verify_write(
+    /// `result` is from another server than the writer, so that no cache or private directory of that one can pass.
+    fn check_read_back(
         &self,
-        writer: Option<std::net::SocketAddr>,
-        action: TierAction,
+        result: Result<(), CallError<StorageError>>,
         rewrite_count: &AtomicU32,
     ) -> JobResult {
-        let server = self.controller.choose_server(writer);
-        let result =
-            self.controller.call_tier(server, |tier_revision| AccessTier { tier_revision, action }).await;
         match separate_damage(result)? {
             Ok(()) => Ok(()),
             Err(error) if rewrite_count.fetch_add(1, Ordering::Relaxed) < MAX_REWRITE_COUNT => {

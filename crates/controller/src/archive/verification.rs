@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, stream};
 use stripefs_controller_state::command::archive::JobChange;
-use stripefs_protocol::archive::{AccessTier, ArchiveCopy, ArchiveError, ChunkRun, ListChunks, TierAction};
+use stripefs_protocol::archive::{ArchiveCopy, ArchiveError, ChunkRun, ListChunks};
 
 use super::job::{Job, JobError, JobResult, RECORD_INTERVAL, get_data_length, separate_damage};
 
@@ -64,11 +64,7 @@ impl Job {
     async fn verify_chunk(&self, copy: ArchiveCopy, chunk: ChunkRun) -> JobResult<Result<u64, ArchiveError>> {
         let (controller, data_length) = (&self.controller, get_data_length(copy, chunk));
         let start_time = controller.runtime.get_boot_time();
-        let attempt = || async {
-            let action = TierAction::VerifyChunk(copy, chunk);
-            let build_call = |tier_revision| AccessTier { tier_revision, action };
-            separate_damage(controller.call_tier(controller.choose_server(None), build_call).await)
-        };
+        let attempt = || async { separate_damage(self.read_chunk(copy, chunk, None).await) };
         let result = self.retry_step(attempt).await?;
         if result.is_ok() {
             self.wait_for_bandwidth(start_time, data_length).await;

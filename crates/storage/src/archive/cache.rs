@@ -7,12 +7,14 @@ use parking_lot::Mutex;
 use stripefs_archive::{Archive, CopyReader};
 use stripefs_layout::ArchiveCopyId;
 use stripefs_protocol::archive::{ArchiveError, TierConfiguration, TierIdentity};
-use tokio::sync::{Notify, OnceCell};
+use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit, Semaphore};
 
 use super::relay::TierRoute;
 use crate::node::Node;
 
 const MAX_READER_COUNT: usize = 256;
+/// Below the number of requests that a tier runs at once, so that a reader's never waits for the leader's.
+const MAX_BACKGROUND_CALL_COUNT: usize = 48;
 
 type ReaderCell = Arc<OnceCell<Arc<CopyReader>>>;
 
@@ -20,6 +22,7 @@ pub(super) struct Revision {
     configuration: TierConfiguration,
     archive: OnceCell<Archive>,
     pub route: TierRoute,
+    background_slots: Arc<Semaphore>,
     /// The most recently used first.
     readers: Mutex<VecDeque<(ArchiveCopyId, ReaderCell)>>,
 }
@@ -42,6 +45,7 @@ impl ArchiveCache {
             configuration,
             archive: OnceCell::new(),
             route: TierRoute::default(),
+            background_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_CALL_COUNT)),
             readers: Mutex::default(),
         };
         *self.0.lock() = Some(Arc::new(revision));
@@ -65,6 +69,10 @@ impl ArchiveCache {
         if let Ok(current) = self.get_current(0) {
             current.readers.lock().retain(|(id, cell)| *id != copy || cell.initialized());
         }
+    }
+
+    pub(super) async fn acquire_background_slot(&self) -> Option<OwnedSemaphorePermit> {
+        self.get_current(0).ok()?.background_slots.clone().acquire_owned().await.ok()
     }
 
     pub(super) fn get_current(&self, min_revision: u64) -> Result<Arc<Revision>, ArchiveError> {

@@ -49,7 +49,11 @@ pub(crate) async fn upload_chunk(
     target: Arc<Target>,
     call: UploadChunk,
 ) -> Result<UploadOutcome, StorageError> {
-    target.node.archive.run_until_reconfigured(upload::upload_chunk(target.clone(), call)).await
+    let upload = async {
+        let _slot = target.node.archive.acquire_background_slot().await;
+        upload::upload_chunk(target.clone(), call).await
+    };
+    target.node.archive.run_until_reconfigured(upload).await
 }
 
 pub(crate) async fn probe_tier(node: Arc<Node>, call: ProbeTier) -> Result<(), StorageError> {
@@ -71,6 +75,11 @@ pub(crate) async fn probe_replacement_tier(
 
 pub(crate) async fn access_tier(node: Arc<Node>, call: AccessTier) -> Result<(), StorageError> {
     let archive = node.get_archive(call.tier_revision).await?;
+    // Readers wait for the marker when they look for a relay.
+    let _slot = match call.action {
+        TierAction::CheckMarker => None,
+        _ => node.archive.acquire_background_slot().await,
+    };
     Ok(match call.action {
         TierAction::CheckMarker => node.check_marker().await,
         TierAction::VerifyChunk(copy, chunk) => archive.verify_chunk(copy, chunk.first, chunk.table).await,

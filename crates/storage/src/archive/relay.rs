@@ -14,9 +14,11 @@ use tokio::sync::oneshot;
 
 use crate::node::Node;
 
-/// A server whose marker takes longer is passed, if that of another takes less.
+/// A server whose marker takes longer is passed, if that of another takes much less.
 const MARKER_TIMEOUT: Duration = Duration::from_secs(1);
-/// Applies to the other servers if this one has got an error, since even a slow relay is better then.
+/// Beyond `MARKER_TIMEOUT`, this server gets this multiple of the other's time.
+const COMPARISON_FACTOR: u32 = 3;
+/// The longest wait for the markers of the other servers, and for an earlier read of this one's.
 const SLOW_MARKER_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// After this long, a server that uses a relay tries the tier again.
@@ -70,7 +72,7 @@ impl Node {
         if last_check.is_some_and(|(_, time)| runtime.get_boot_time() - time < MIN_CHECK_INTERVAL) {
             return previous;
         }
-        let probe_peers = async |timeout| {
+        let probe_peers = async || {
             let (before, after) = peers.split_at((runtime.get_random() as usize).checked_rem(peers.len())?);
             let others = after.iter().chain(before).copied().filter(|&peer| peer != self.options.address);
             let probe_peer = |peer| {
@@ -83,12 +85,25 @@ impl Node {
             let probes =
                 Vec::from_iter(previous.into_iter().chain(others).take(PROBED_PEER_COUNT).map(probe_peer));
             let first_success = (!probes.is_empty()).then(|| select_ok(probes))?;
-            Some(runtime.run_with_timeout(timeout, first_success).await.ok()?.ok()?.0)
+            Some(runtime.run_with_timeout(SLOW_MARKER_TIMEOUT, first_success).await.ok()?.ok()?.0)
         };
-        let relay = match runtime.run_with_timeout(MARKER_TIMEOUT, self.check_marker()).await {
-            Ok(Err(ArchiveError::Unavailable(_))) => probe_peers(SLOW_MARKER_TIMEOUT).await,
-            Ok(_) => None,
-            Err(_) => probe_peers(MARKER_TIMEOUT).await,
+        let find_faster_peer = async {
+            runtime.sleep(MARKER_TIMEOUT).await;
+            let start_time = runtime.get_boot_time();
+            let peer = probe_peers().await?;
+            let duration = runtime.get_boot_time() - start_time;
+            if duration > MARKER_TIMEOUT {
+                runtime.sleep((COMPARISON_FACTOR - 1) * duration).await;
+            }
+            Some(peer)
+        };
+        let relay = tokio::select! {
+            biased;
+            result = self.check_marker() => match result {
+                Err(ArchiveError::Unavailable(_)) => probe_peers().await,
+                _ => None,
+            },
+            peer = find_faster_peer => peer,
         };
         if let Some(relay) = relay.filter(|_| previous.is_none()) {
             tracing::warn!(%relay, "this server does not reach the archive tier, and reads it through another");

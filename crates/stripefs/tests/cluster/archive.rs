@@ -122,6 +122,7 @@ fn open_files_work_through_archive_release_and_restore_on_an_unreliable_s3_serve
     cluster.run_command(&format!("tier configure {}", server.format_arguments()));
     server.set_faults(S3Faults {
         bandwidth: None,
+        lacks_bulk_delete: false,
         delay: Duration::from_millis(5),
         error_interval: 7,
         corruption_interval: 50,

@@ -26,5 +26,6 @@ mod status;
 #[allow(dead_code, reason = "the mount tests use the rest")]
 #[path = "../mount/system_calls.rs"]
 mod system_calls;
+mod tier_keys;
 mod upgrade;
 mod workload;

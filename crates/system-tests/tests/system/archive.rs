@@ -3,6 +3,7 @@
 mod damaged_files;
 mod failures;
 mod lost_objects;
+mod tier_rate;
 
 use std::time::Duration;
 

@@ -187,6 +187,7 @@ impl RestoreArguments {
         });
         let tier_keys = self
             .tier_keys
+            .filter(|_| tier.as_ref().is_none_or(|tier| !tier.tier.starts_with("s3://")))
             .map(|path| load_keys(&path).with_context(|| format!("cannot use --tier-keys {path:?}")));
         let options = RestoreOptions {
             source: self.source.load_location()?,

@@ -1,12 +1,10 @@
 //! The arguments that name a tier.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
+use stripefs_archive::KeyFile;
 use stripefs_protocol::archive::{AccessKeys, TierLocation};
 use url::Url;
 
@@ -21,13 +19,9 @@ pub struct TierArguments {
     /// The S3 region
     #[arg(long, value_name = "NAME", default_value = "us-east-1")]
     region: String,
-    /// A TOML file of mode 0600 with access_key_id and secret_access_key
+    /// A TOML file of mode 0600 with access_key_id and secret_access_key, and session_token if they are temporary
     #[arg(long, value_name = "FILE", requires = "endpoint")]
     keys: Option<PathBuf>,
-}
-
-fn is_token(text: &str) -> bool {
-    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic())
 }
 
 fn is_name(text: &str) -> bool {
@@ -36,14 +30,7 @@ fn is_name(text: &str) -> bool {
 }
 
 pub fn load_keys(path: &Path) -> Result<AccessKeys> {
-    let file = File::open(path)?;
-    let mode = file.metadata()?.permissions().mode() & 0o777;
-    ensure!(mode & 0o077 == 0, "its mode is {mode:04o}, which lets other users read it; expected 0600");
-    // The parser's message would quote the file.
-    toml::from_str(&io::read_to_string(file)?)
-        .ok()
-        .filter(|keys: &AccessKeys| is_token(&keys.access_key_id) && is_token(&keys.secret_access_key))
-        .ok_or_else(|| anyhow!("expected the lines access_key_id = \"...\" and secret_access_key = \"...\""))
+    KeyFile::load_file(path)?.into_fixed_keys().context("it has a session_token, so it needs --tier")
 }
 
 /// An error does not repeat `endpoint`, which may contain a password.
@@ -76,6 +63,11 @@ impl TierArguments {
     }
 
     pub fn load_location(&self) -> Result<TierLocation> {
+        self.build_location(false)
+    }
+
+    /// With `leaves_keys_in_file`, or if they are temporary, whoever opens the tier reads the file.
+    pub fn build_location(&self, leaves_keys_in_file: bool) -> Result<TierLocation> {
         let Some(path) = self.tier.strip_prefix("s3://") else {
             ensure!(!self.tier.contains("://"), "TIER has an unknown scheme; expected s3:// or a directory");
             ensure!(self.endpoint.is_none(), "--endpoint needs a TIER that starts with s3://");
@@ -92,12 +84,19 @@ impl TierArguments {
             "the bucket, each part of the prefix and --region may have only letters, digits, '-', '_' and '.'"
         );
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-        Ok(TierLocation::S3 {
-            endpoint: parse_endpoint(endpoint)?,
-            region: self.region.clone(),
-            bucket: bucket.into(),
-            prefix: prefix.into(),
-            keys: load_keys(keys).with_context(|| format!("cannot use --keys {keys:?}"))?,
+        let (endpoint, region, bucket, prefix) =
+            (parse_endpoint(endpoint)?, self.region.clone(), bucket.into(), prefix.into());
+        let key_file = (!leaves_keys_in_file).then(|| KeyFile::load_file(keys)).transpose();
+        let key_file = key_file.with_context(|| format!("cannot use --keys {keys:?}"))?;
+        Ok(match key_file.and_then(KeyFile::into_fixed_keys) {
+            Some(keys) => TierLocation::S3 { endpoint, region, bucket, prefix, keys },
+            None => TierLocation::S3WithKeyFile {
+                endpoint,
+                region,
+                bucket,
+                prefix,
+                key_path: std::path::absolute(keys)?,
+            },
         })
     }
 }

@@ -9,7 +9,8 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use location::TierArguments;
 use stripefs_cli_common::connection::ClusterSelector;
-use stripefs_protocol::metadata::ConfigureTier;
+use stripefs_protocol::archive::TierLocation;
+use stripefs_protocol::metadata::{ConfigureTier, MetadataError};
 use stripefs_terminal::output::{escape_text, print_line};
 
 #[derive(Subcommand)]
@@ -30,13 +31,22 @@ pub struct ConfigureArguments {
     /// Accept a location that lacks the cluster's copies; released files are then lost
     #[arg(long)]
     abandon_copies: bool,
+    /// Let each storage server read --keys from its own disk, and follow changes; implied by a session_token
+    #[arg(long, requires = "keys")]
+    reload_keys: bool,
 }
 
 impl ConfigureArguments {
     async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
-        let location = self.tier.load_location()?;
+        let location = self.tier.build_location(self.reload_keys)?;
         let description = escape_text(location.to_string());
         let administration = selector.connect_administration().await?;
+        // A leader of the previous release could not even decode the request.
+        if matches!(location, TierLocation::S3WithKeyFile { .. })
+            && !administration.fetch_cluster_version().await?.is_current()
+        {
+            return Err(MetadataError::from_pending_finalization("a key file on the servers").into());
+        }
         administration.call(ConfigureTier { location, abandons_copies: self.abandon_copies }).await?;
         print_line(format_args!("the archive tier is {description}"))
     }
