@@ -10,14 +10,13 @@ use std::time::Duration;
 use stripefs_layout::{BootTime, ClientId};
 use stripefs_protocol::page_lease::*;
 use stripefs_protocol::timing::{
-    PAGE_LEASE_DURATION, PAGE_LEASE_MARGIN, SUBSCRIPTION_INTERVAL, shorten_by_rate_error,
+    PAGE_LEASE_DURATION, PAGE_LEASE_MARGIN, SHARED_SUBSCRIPTION_RESERVE, SUBSCRIPTION_INTERVAL,
+    shorten_by_rate_error,
 };
 
 use crate::cache::PageRecall;
 
 const LEVEL_COUNT: usize = PageLeaseLevel::WritablePages as usize + 1;
-/// A holder subscribes by itself once the shared subscriptions would protect it for less than this.
-const SHARED_RESERVE: Duration = Duration::from_millis(1250);
 
 /// Returns the local time at which the invalidation must start, for a lease that a server extends by `duration`
 /// from a time after `send_time`.
@@ -294,8 +293,10 @@ impl LeaseState {
                 if last.level == level && self.can_apply_recalls() && !enrollment.is_report_requested =>
             {
                 let own_time = send_time + SUBSCRIPTION_INTERVAL;
-                let shared_time =
-                    enrollment.shared_deadline.0.saturating_sub(SHARED_RESERVE.as_nanos() as u64);
+                let shared_time = enrollment
+                    .shared_deadline
+                    .0
+                    .saturating_sub(SHARED_SUBSCRIPTION_RESERVE.as_nanos() as u64);
                 if level == PageLeaseLevel::Size { own_time.max(BootTime(shared_time)) } else { own_time }
             }
             _ => BootTime::default(),

@@ -2,19 +2,17 @@
 //! `PAGE_LEASE_DURATION` from each renewal of the session that does not recall them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use stripefs_layout::{BootTime, FileId, Generation};
 use stripefs_page_lease::get_deadline;
 use stripefs_protocol::metadata::{LayoutGrant, Renewal};
 use stripefs_protocol::page_lease::SizeBound;
-use stripefs_protocol::timing::{PAGE_LEASE_DURATION, PAGE_LEASE_POLL_INTERVAL, SESSION_POLL_INTERVAL};
+use stripefs_protocol::timing::{
+    PAGE_LEASE_DURATION, PAGE_LEASE_POLL_INTERVAL, RENEWAL_SLACK, SESSION_POLL_INTERVAL,
+};
 
 use super::layout_locks::LayoutLockTable;
 use crate::context::Context;
-
-/// How much later than the leader's hold time a renewal may return before it is overdue.
-const RENEWAL_SLACK: Duration = Duration::from_millis(300);
 
 struct Reference {
     number: u64,

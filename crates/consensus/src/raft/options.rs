@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use openraft::SnapshotPolicy;
 
 use crate::StoreError;
+use stripefs_protocol::timing::MAX_ELECTION_TIMEOUT;
 
 #[derive(Clone, Debug)]
 pub struct RaftOptions {
@@ -36,8 +37,8 @@ impl RaftOptions {
     pub(super) fn create_config(&self) -> Result<openraft::Config, StoreError> {
         let config = openraft::Config {
             // A follower campaigns after the maximum plus a random timeout: 750 to 1,000 ms.
-            election_timeout_min: 250,
-            election_timeout_max: 500,
+            election_timeout_min: MAX_ELECTION_TIMEOUT.as_millis() as u64 / 2,
+            election_timeout_max: MAX_ELECTION_TIMEOUT.as_millis() as u64,
             heartbeat_interval: 50,
             install_snapshot_timeout: u32::MAX.into(),
             snapshot_policy: SnapshotPolicy::LogsSinceLast(self.snapshot_entry_count),

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use stripefs_layout::{intersect_ranges, subtract_ranges};
 use stripefs_protocol::page_lease::WHOLE_FILE;
+use stripefs_protocol::timing::LOST_LEASE_TIMEOUT;
 use tokio::sync::Semaphore;
 
 use super::KernelInode;
@@ -14,8 +15,6 @@ use super::last_page::REFRESH_POLL_INTERVAL;
 use super::pages::ListedRange;
 use super::state::{CacheState, INFLATED_SIZE, PARK_TIMEOUT};
 
-/// Well below the time for which other mounts wait past the end of a lease.
-const LOST_LEASE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A sweep continues after pages that stay locked for this long.
 pub(super) const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(50);
 /// The kernel handles one page at a time, so a long range is divided among up to this many threads.

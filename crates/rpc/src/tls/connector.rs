@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use rustls::ClientConfig;
 use stripefs_flow::{LinkCredit, LinkCredits, MAX_SMALL_BYTES};
 use stripefs_protocol::Frame;
-use stripefs_protocol::timing::{POLL_QUIET_DURATION, SILENCE_TIMEOUT};
+use stripefs_protocol::timing::{CONGESTION_TIMEOUT, POLL_QUIET_DURATION, SILENCE_TIMEOUT};
 use stripefs_runtime::Runtime;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -37,9 +37,6 @@ use crate::{Credential, Lane, ReplyTiming, Role, RpcError, Transfer, Transport};
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
 /// The kernel repeats a lost SYN only after `SILENCE_TIMEOUT`, so further sockets try meanwhile.
 const CONNECT_DELAYS: [Duration; 2] = [Duration::from_millis(300), Duration::from_millis(600)];
-/// On a congested link, one of many connections can lose four retransmissions in a row. Failing its calls would send their
-/// data again, and blame a healthy peer.
-const CONGESTION_TIMEOUT: Duration = Duration::from_millis(3500);
 /// Calls fail after each `SILENCE_TIMEOUT` of a handshake, but the handshake continues for this many.
 /// Otherwise a server with a backlog of handshakes would only ever complete abandoned ones.
 const HANDSHAKE_TIMEOUT_COUNT: usize = 4;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustls::ServerConfig;
 use stripefs_flow::MAX_SMALL_BYTES;
 use stripefs_protocol::Frame;
-use stripefs_protocol::timing::SILENCE_TIMEOUT;
+use stripefs_protocol::timing::{KEEPALIVE_INTERVAL, SILENCE_TIMEOUT};
 use stripefs_runtime::Runtime;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -40,8 +40,6 @@ const ACCEPT_BACKLOG: u32 = 65_535;
 /// A peer in the backlog gets no sign of life, so this many are accepted before other tasks run.
 const ACCEPT_BATCH_SIZE: usize = 1024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A call gets a keepalive at the first tick after this. More of them would add load to a busy server.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(350);
 /// A connection without progress is closed. The connecting side closes an idle one earlier.
 pub(super) const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(90);
 
