@@ -71,10 +71,12 @@ Each file records one design decision: the problem, the options with their numbe
 - [Pending frees are counted in bytes](pending-frees.md)
 - [Quotas, ACLs and `find`](quotas.md)
 - [Archive, release and restore](archive.md)
+- [Tier requests follow the tier's rate](tier-rate.md)
 - [Verifying before a release, and restoring fragmented files](release-verification.md)
 
 ## The mount
 
+- [Where the time of a slow call goes](slow-calls.md)
 - [The mount](fuse-mount.md)
 - [Replacing a mount's worker](mount-supervisor.md)
 - [The kernel's size and pages](kernel-cache.md)
