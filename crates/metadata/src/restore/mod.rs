@@ -205,6 +205,11 @@ impl<S: StagedState> Restore<S> {
             .and_then(|newest| Some(newest.get_last_restore()?.1)))
     }
 
+    /// Returns the version that the restored cluster gets.
+    pub fn get_cluster_version(&self) -> Result<ClusterVersion, StoreError> {
+        Ok(stripefs_controller_state::get_cluster_version(&*self.state.get_view())?.max(self.disk_version))
+    }
+
     /// The access keys of an S3 tier are empty until [`Self::set_tier`].
     pub fn get_tier(&self) -> Result<Option<TierConfiguration>, StoreError> {
         Ok(TIER.get_row(&*self.state.get_view(), &())?.map(|record| record.configuration))

@@ -16,6 +16,11 @@ pub(super) fn load_backup_tier(
     options: &RestoreOptions,
 ) -> Result<Option<TierConfiguration>> {
     let mut tier = restore.get_tier()?;
+    if let (Some(tier), Some(given @ TierLocation::S3WithKeyFile { .. })) = (&mut tier, &options.tier)
+        && given.compute_checksum() == tier.location.compute_checksum()
+    {
+        tier.location = given.clone();
+    }
     if let Some(TierConfiguration { location: TierLocation::S3 { keys, endpoint, .. }, .. }) = &mut tier {
         match (&options.tier_keys, &options.source) {
             (Some(given), _) => *keys = given.clone(),
@@ -92,6 +97,11 @@ pub(super) async fn restore_tier(
         print_diagnostic("the restored cluster has no archive tier");
         return Ok(restore);
     };
+    if matches!(tier.location, TierLocation::S3WithKeyFile { .. })
+        && !restore.get_cluster_version()?.is_current()
+    {
+        bail!("temporary keys need a cluster whose upgrade was finalized; pass fixed ones with --tier-keys");
+    }
     block_in_place(|| restore.set_tier(tier.clone()))?;
     if options.is_tier_lost {
         return Ok(restore);

@@ -185,14 +185,15 @@ impl RestoreArguments {
         let tier = self.current_tier.map(|tier| {
             self.source.derive_arguments(tier, self.tier_endpoint, self.tier_region, self.tier_keys.clone())
         });
+        let tier = tier.map(|tier| tier.load_location().context("cannot use --tier")).transpose()?;
         let tier_keys = self
             .tier_keys
-            .filter(|_| tier.as_ref().is_none_or(|tier| !tier.tier.starts_with("s3://")))
+            .filter(|_| !matches!(tier, Some(TierLocation::S3WithKeyFile { .. })))
             .map(|path| load_keys(&path).with_context(|| format!("cannot use --tier-keys {path:?}")));
         let options = RestoreOptions {
             source: self.source.load_location()?,
             tier_keys: tier_keys.transpose()?,
-            tier: tier.map(|tier| tier.load_location().context("cannot use --tier")).transpose()?,
+            tier,
             is_tier_lost: self.lost_tier,
             replicas: self.replicas,
             absent,
