@@ -101,6 +101,12 @@ impl ShardClient {
         self.loads.lock().has_recent_refusal(self.runtime.get_boot_time())
     }
 
+    /// Returns whether each open group is known to have `bytes` available on each shard of a whole codeword.
+    pub fn has_available_bytes(&self, groups: &[CodingGroup], bytes: u64) -> bool {
+        let loads = self.loads.lock();
+        groups.iter().all(|group| group.is_frozen || loads.has_available_bytes(group, bytes))
+    }
+
     /// Returns whether reads should prefer another source to `target`.
     pub fn is_silent(&self, target: TargetId) -> bool {
         self.loads.lock().is_silent(target, self.runtime.get_boot_time())

@@ -230,6 +230,13 @@ impl LoadTable {
         now < self.last_full_end && groups.iter().filter(|group| !group.is_frozen).any(awaits_frees)
     }
 
+    /// Returns whether enough shards of `group` for a whole codeword have last reported at least `bytes` as available.
+    pub fn has_available_bytes(&self, group: &CodingGroup, bytes: u64) -> bool {
+        let routes = group.shards.iter().filter(|route| !route.is_avoided && !route.is_lost);
+        let loads = routes.filter_map(|route| self.targets.get(&route.location.target));
+        loads.filter(|load| load.available_bytes >= bytes).count() >= group.geometry.get_fragment_count()
+    }
+
     pub fn record_success(&mut self, target: TargetId, size: u64) {
         self.targets.entry(target).or_default().failure_count = 0;
         self.hedge_credit_bytes =

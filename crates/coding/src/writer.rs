@@ -7,17 +7,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
 use stripefs_layout::{BootTime, Generation, Geometry, ObjectId, ShardId};
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{
-    CodewordId, CodingGroup, FragmentKey, FragmentPlacement, PutFragment, Reference, ReferenceSlice,
-    SHARED_OWNER, ShardRoute,
+    CodewordId, CodingGroup, FragmentKey, FragmentPlacement, FreeFragments, PutFragment, Reference,
+    ReferenceSlice, SHARED_OWNER, ShardRoute,
 };
 use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::storage::StorageError;
-use stripefs_rpc::CallError;
+use stripefs_rpc::{CallError, Lane};
 
 use crate::codec::encode_fragments;
 use crate::load::{Direction, FREE_TIMEOUT, PendingTransfer, Rank, SPEED_CHECK_INTERVAL};
@@ -277,7 +277,14 @@ impl ShardClient {
                 if unused.is_empty() && codeword.is_fenced(stamp) {
                     continue;
                 }
-                let route = unused.pop()?;
+                let Some(route) = unused.pop() else {
+                    // A recode tries again soon, so its failures would fill the shards before the next sweep.
+                    if access.capability.is_none() && access.is_overwrite {
+                        _ = self.runtime.run_with_timeout(MAX_HEDGE_DELAY, calls.count()).await;
+                        self.free_fragments(group, stamp, codeword).await;
+                    }
+                    return None;
+                };
                 running.push((index, route));
                 let key =
                     FragmentKey { object: codeword.object, codeword: codeword.id, index: index as u8, stamp };
@@ -374,6 +381,18 @@ impl ShardClient {
                 }
             }
         }
+    }
+
+    /// Deletes the fragments with `stamp` of a codeword that no mutation will refer to.
+    async fn free_fragments(&self, group: &CodingGroup, stamp: Generation, codeword: &Codeword) {
+        let create_key = |index| FragmentKey { object: codeword.object, codeword: codeword.id, index, stamp };
+        let keys: Vec<_> = (0..=u8::MAX).take(codeword.fragments.len()).map(create_key).collect();
+        let calls =
+            group.shards.iter().filter(|route| !route.is_avoided).map(|&ShardRoute { location, .. }| {
+                let call = FreeFragments { location, keys: keys.clone(), parts: Vec::new() };
+                self.transport.call(location.address, Lane::Control, call)
+            });
+        _ = self.runtime.run_with_timeout(MAX_HEDGE_DELAY, join_all(calls)).await;
     }
 
     /// Queues the fragment before it returns. The result is ready once the fragment is durable.

@@ -77,6 +77,9 @@ pub struct ControllerOptions {
     /// Backs off without cause, about once in this many steps of a mirroring migration.
     #[cfg(feature = "fault-injection")]
     pub random_back_off_interval: Option<u64>,
+    /// Queues a recode without cause, about once in this many changes of a file that clients use.
+    #[cfg(feature = "fault-injection")]
+    pub random_recode_interval: Option<u64>,
     /// Has no effect without the `fault-injection` feature.
     pub space_defect: Option<SpaceDefect>,
     #[cfg(feature = "fault-injection")]
@@ -117,6 +120,8 @@ impl Default for ControllerOptions {
             skips_seal_timer: false,
             #[cfg(feature = "fault-injection")]
             random_back_off_interval: None,
+            #[cfg(feature = "fault-injection")]
+            random_recode_interval: None,
             space_defect: None,
             #[cfg(feature = "fault-injection")]
             rollback_defect: None,

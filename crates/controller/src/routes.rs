@@ -51,6 +51,10 @@ pub fn choose_read_source(
     session: SessionId,
 ) -> Option<ReplicaLocation> {
     let ([object], SealState::Sealed) = (&record.objects[..], record.seal_state) else { return None };
+    // A backup defers the leased reads of references that a recode may have replaced.
+    if record.get_recode().is_some() {
+        return None;
+    }
     let index = session.0.checked_rem(object.write_set.members.len() as u64).filter(|index| *index > 0)?;
     let backup = object.list_members().nth(index as usize)?;
     cluster.is_available(backup.target).then(|| cluster.get_location(backup))
@@ -85,7 +89,7 @@ pub fn describe_group(cluster: &ClusterMap, record: &FileRecord, group: &GroupRe
         geometry: group.geometry,
         shards: group.shards.iter().map(describe_shard).collect(),
         min_fragment_length: cluster.coding.min_fragment_length,
-        is_frozen: group.is_frozen,
+        is_frozen: !group.is_open(),
         spans_pools: first_target
             .is_some_and(|first| targets.any(|other| !cluster.is_same_pool(first, other))),
     }

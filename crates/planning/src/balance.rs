@@ -144,7 +144,7 @@ pub fn plan_move(
     // The moves may happen in any order, so both positions of a moving peer count.
     let shard = record.list_shards().find(|(_, shard)| shard.location.replica == source);
     let (source_target, peers, load) = if let Some((group, shard)) = shard {
-        if group.is_frozen || !shard.sources.is_empty() {
+        if !group.is_open() || !shard.sources.is_empty() {
             return None;
         }
         let get_shard_target =

@@ -66,7 +66,7 @@ impl CodingPolicy {
 /// Returns which writes give `record` its first group or the further ones, or `None` if it gets no more.
 pub fn get_group_threshold(cluster: &ClusterMap, record: &FileRecord) -> Option<GroupThreshold> {
     let (policy, geometry, mut groups) =
-        (cluster.coding, record.striping.geometry?, record.list_groups(false));
+        (cluster.coding, record.striping.geometry?, record.list_open_groups());
     let inline_length = match (groups.next(), groups.next()) {
         (None, _) => policy.inline_length,
         (Some(_), None) => {
@@ -190,7 +190,7 @@ pub fn plan_groups(
         if file_size > cluster.coding.get_single_group_length() { max_group_count.max(1) } else { 1 };
     let shard_bytes = compute_coded_size(geometry, data_bytes) / (group_count * shard_count) as u64;
     let mut load = Load::default();
-    for shard in record.list_groups(false).flat_map(|group| &group.shards) {
+    for shard in record.list_open_groups().flat_map(|group| &group.shards) {
         load.add_target(cluster, shard.location.target);
     }
     let plan_group = |group_index| {
@@ -213,6 +213,6 @@ pub fn plan_groups(
     };
     GroupPlan {
         geometry: Some(geometry),
-        groups: (record.list_groups(false).count()..group_count).map_while(plan_group).collect(),
+        groups: (record.list_open_groups().count()..group_count).map_while(plan_group).collect(),
     }
 }

@@ -43,6 +43,14 @@ impl ObjectSizes {
         self.estimate_sizes(record, object).inline_bytes
     }
 
+    /// Returns the data that the references of `object` hold now.
+    pub fn get_coded_bytes(&self, record: &FileRecord, object: &ObjectRecord) -> u64 {
+        match record.backing {
+            Some(_) => self.coded_bytes.get(&object.id).copied().unwrap_or(0),
+            None => self.estimate_sizes(record, object).coded_bytes,
+        }
+    }
+
     /// Includes what a running fill has yet to store. Only a sync measures a shard, so one that was written since gets
     /// an equal share of the file's fragments.
     pub fn get_shard_bytes(&self, record: &FileRecord, group: &GroupRecord, shard: &ShardRecord) -> u64 {
@@ -56,7 +64,7 @@ impl ObjectSizes {
 
     /// Returns what a running fill has yet to store on each shard of `group`.
     pub fn get_unfilled_shard_bytes(&self, record: &FileRecord, group: &GroupRecord) -> u64 {
-        if group.is_frozen || record.get_fill().is_none() {
+        if !group.is_open() || record.get_fill().is_none() {
             return 0;
         }
         compute_shard_share(record, group, |object| {
@@ -95,7 +103,7 @@ impl ObjectSizes {
         let unfilled_bytes = estimate_share(record.estimate_fill_bytes(), backing.length)
             .saturating_sub(inline_bytes.saturating_add(coded_bytes));
         // Short extents stay inline, which only the fill's progress shows.
-        if record.list_groups(false).next().is_none() || inline_bytes > coded_bytes {
+        if record.list_open_groups().next().is_none() || inline_bytes > coded_bytes {
             DataSizes { inline_bytes: inline_bytes + unfilled_bytes, coded_bytes }
         } else {
             DataSizes { inline_bytes, coded_bytes: coded_bytes + unfilled_bytes }
@@ -110,6 +118,7 @@ fn compute_shard_share(
     get_data_bytes: impl Fn(&ObjectRecord) -> u64,
 ) -> u64 {
     let data_bytes = record.list_referring_objects(group).map(get_data_bytes).fold(0, u64::saturating_add);
-    let shard_count: usize = record.list_groups(group.is_frozen).map(|group| group.shards.len()).sum();
+    let peers = record.list_groups(group.is_frozen).filter(|other| other.is_retired == group.is_retired);
+    let shard_count: usize = peers.map(|group| group.shards.len()).sum();
     compute_coded_size(group.geometry, data_bytes) / shard_count.max(1) as u64
 }

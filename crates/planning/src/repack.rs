@@ -3,11 +3,12 @@
 use stripefs_controller_state::record::{
     FileRecord, MigrationIntent, MigrationKind, RepackCause, compute_coded_size,
 };
-use stripefs_layout::Placement;
+use stripefs_layout::{ClusterVersion, Placement};
 
 use crate::cluster::ClusterMap;
 use crate::groups::{choose_geometry, needs_groups};
 use crate::object_sizes::ObjectSizes;
+use crate::recode::{is_recoded_in_place, plan_recode};
 use crate::restripe::plan_restripe;
 
 /// A file is repacked at once if it stores more than this many times its expected bytes.
@@ -90,20 +91,22 @@ pub fn is_loosely_packed(cluster: &ClusterMap, record: &FileRecord, min_saved_by
 }
 
 /// Returns whether a sealed file has shards in a nearly full pool, and its repack fits now.
-pub fn can_relieve_pool(cluster: &ClusterMap, record: &FileRecord, min_copies: u8) -> bool {
+pub fn can_relieve_pool(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    min_copies: u8,
+    version: ClusterVersion,
+) -> bool {
     let mut targets = record.list_shards().map(|(_, shard)| shard.location.target);
-    let kind = MigrationKind::Repack { cause: RepackCause::Age, placement: Placement::default() };
-    let (intent, sizes) = (MigrationIntent::new(kind, None), (record.size, record.stored_bytes));
-    // What the last fill has left would otherwise be repacked at every scan.
-    !record.striping.is_packed
-        && targets.any(|target| cluster.get_pool(target).space.is_near_limit())
-        && plan_restripe(
-            cluster,
-            (record, &ObjectSizes::default()),
-            &intent,
-            sizes,
-            min_copies,
-            record.revision,
-        )
+    // What the last repack has left would otherwise be repacked at every scan.
+    if record.striping.is_packed || !targets.any(|target| cluster.get_pool(target).space.is_near_limit()) {
+        return false;
+    }
+    let (cause, file) = (RepackCause::Age, (record, &ObjectSizes::default()));
+    if version.is_current() && is_recoded_in_place(cluster, record, cause) {
+        return plan_recode(cluster, file, cause, record.size, record.revision).is_ok();
+    }
+    let intent = MigrationIntent::new(MigrationKind::Repack { cause, placement: Placement::default() }, None);
+    plan_restripe(cluster, file, &intent, (record.size, record.stored_bytes), min_copies, record.revision)
         .is_ok()
 }

@@ -25,9 +25,9 @@ pub fn list_peer_targets(cluster: &ClusterMap, group: &GroupRecord, shard: &Shar
     targets.collect()
 }
 
-/// Returns whether `placement` has too few failure domains for one of the file's current groups.
+/// Returns whether `placement` has too few failure domains for one of the file's open groups.
 pub fn lacks_domains(cluster: &ClusterMap, record: &FileRecord, placement: &Placement) -> bool {
-    let shard_count = record.list_groups(false).map(|group| group.shards.len()).max();
+    let shard_count = record.list_open_groups().map(|group| group.shards.len()).max();
     shard_count.is_some_and(|count| cluster.get_spread(placement).domain_count < count)
 }
 
@@ -40,7 +40,7 @@ pub(crate) fn must_join_migration(
 ) -> bool {
     shard.is_move_suspended()
         || (shard.movement.is_none()
-            && !group.is_frozen
+            && group.is_open()
             && is_misplaced(cluster, intent, shard.location.target))
 }
 
@@ -172,8 +172,8 @@ impl<'a> ShardPlanner<'a> {
                 .or_else(|| self.choose_destination(group, shard, is_allowed));
             match planned {
                 Some(planned) => moves.push(planned),
-                // The end of the fill frees a frozen group.
-                None if must_move && !group.is_frozen => _ = blocked.insert(shard.id),
+                // The end of the fill or the recode frees any other group.
+                None if must_move && group.is_open() => _ = blocked.insert(shard.id),
                 None => self.load.add_target(cluster, shard.location.target),
             }
         }

@@ -86,7 +86,7 @@ pub fn plan_shard_repairs(
                 plan.changes.push(ShardChange::Relocate(planned, reason));
                 continue;
             }
-            plan.is_blocked |= must_leave && !group.is_frozen;
+            plan.is_blocked |= must_leave && group.is_open();
             // Only a repack can rebuild the shard, and that waits for the end of the migration.
             if has_failed && shard.movement == Some(Movement::Back) {
                 plan.changes.push(ShardChange::DetachReturn(shard.id));

@@ -27,6 +27,8 @@ pub struct RecodeObject {
     /// If no group has enough usable shards, the data of frozen groups is stored inline, and other data is skipped.
     /// Otherwise that fails the call.
     pub permits_inline: bool,
+    /// An earlier pass has skipped data. If a write changes a range of a frozen group again, the rest of it is stored inline.
+    pub is_repeated: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

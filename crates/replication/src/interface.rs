@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId, Sequence, Timestamp, Version};
-use stripefs_protocol::VersionSet;
 use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::{Extent, Mutation, ObjectAttributes, WriteId, WriteTable};
 use stripefs_protocol::metadata::Problem;
@@ -12,6 +11,7 @@ use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::peer::PeerMessage;
 use stripefs_protocol::storage::{Operation, ServerClock, StorageError};
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
+use stripefs_protocol::{Payload, VersionSet};
 
 use crate::Record;
 
@@ -85,8 +85,9 @@ pub enum RecodeRequest {
     /// A complete primary refuses it with a `RangeConflict`, once it has committed that version.
     Watch(Range<u64>),
     /// Stores the bytes that the range had at `watch` again, as a write without an ID or a time, and ends the watch.
-    /// Any change of the range since then refuses it with a `RangeConflict`.
-    Write { offset: u64, data: Content, watch: Version },
+    /// Any change of the range since then refuses `data` with a `RangeConflict`. The unchanged parts of `fallback`, which
+    /// has the same bytes, are then stored instead. A codeword cannot be split, since only one version may refer to it.
+    Write { offset: u64, data: Content, fallback: Option<Payload>, watch: Version },
 }
 
 /// A client's request. `token` comes back in exactly one [`Output::Reply`].

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use stripefs_layout::{Version, intersect_ranges, merge_ranges};
+use stripefs_layout::{Version, intersect_ranges, merge_ranges, subtract_ranges};
 
 /// A client whose watch was forgotten starts again.
 const MAX_WATCH_COUNT: usize = 1024;
@@ -31,10 +31,11 @@ impl RangeWatches {
         self.0.truncate(MAX_WATCH_COUNT);
     }
 
-    pub fn end_watch(&mut self, start: Version, range: &Range<u64>) {
-        if let Some(index) = self.0.iter().position(|watch| watch.start == start && watch.range == *range) {
-            self.0.remove(index);
-        }
+    /// Ends a watch of exactly `range`, and returns the parts for which it proves that they are unchanged.
+    pub fn end_watch(&mut self, start: Version, range: &Range<u64>) -> Vec<Range<u64>> {
+        let index = self.0.iter().position(|watch| watch.start == start && watch.range == *range);
+        let watch = index.and_then(|index| self.0.remove(index));
+        watch.map_or_else(Vec::new, |watch| subtract_ranges(watch.range, watch.written_ranges))
     }
 
     /// Follows each mutation that stores or erases `range`.

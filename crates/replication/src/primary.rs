@@ -339,17 +339,28 @@ impl Primary {
         let result = match recode {
             RecodeRequest::Watch(range) if range.is_empty() => Err(StorageError::RangeConflict(last)),
             RecodeRequest::Watch(range) => Err(self.start_watch(local, range)),
-            RecodeRequest::Write { offset, data, watch } => {
+            RecodeRequest::Write { offset, data, fallback, watch } => {
                 let range = offset..offset.saturating_add(data.get_length());
-                let is_unchanged = self.range_watches.is_unchanged(watch, &range)
-                    || CodingDefect::RecodeChangedRange.is_injected();
-                self.range_watches.end_watch(watch, &range);
-                if !is_unchanged || range.end > self.head.size {
-                    return local.send_reply(token, Err(StorageError::RangeConflict(last)));
+                let mut parts = self.range_watches.end_watch(watch, &range);
+                // A write raises the size, which must not come to include the overflow of an append.
+                parts.retain(|part| part.end <= self.head.size);
+                let (data, parts, result) =
+                    if parts.first() == Some(&range) || CodingDefect::RecodeChangedRange.is_injected() {
+                        (Some(data), vec![range], Ok(Reply::Mutated { offset }))
+                    } else {
+                        (fallback.map(Content::Bytes), parts, Err(StorageError::RangeConflict(last)))
+                    };
+                for (data, part) in data.iter().cycle().zip(parts) {
+                    let data = data.select_part(part.start - offset..part.end - offset);
+                    // It changes no byte of the file, so no read has to wait for it.
+                    self.append_entry(
+                        local,
+                        None,
+                        Mutation::Write { offset: part.start, data },
+                        BootTime(u64::MAX),
+                    );
                 }
-                // It changes no byte of the file, so no read has to wait for it.
-                self.append_entry(local, None, Mutation::Write { offset, data }, BootTime(u64::MAX));
-                Ok(Reply::Mutated { offset })
+                result
             }
         };
         match local.state.tail.back().map(|entry| entry.version) {

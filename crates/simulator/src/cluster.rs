@@ -129,6 +129,7 @@ impl Cluster {
                 archive_chunk_size: *random.choose_item(&[20_000, 1 << 16, 200_000, 16 << 20]),
                 hot_file_timeout: random.draw_duration(500.0..60_000.0),
                 random_back_off_interval: random.draw_bool(0.4).then(|| random.draw_number(1..=8)),
+                random_recode_interval: random.draw_bool(0.4).then(|| random.draw_number(2..=16)),
                 checks_liveness: true,
                 skips_seal_timer: defect == Some(Defect::SkipSealTimer),
                 skips_swap_epoch_check: defect == Some(Defect::SkipSwapEpochCheck),

@@ -1,9 +1,11 @@
 //! Which files are erasure-coded, and how.
 
 use stripefs_client::{AccessMode, Client, Error, File, FileId};
+use stripefs_controller_state::record::tables::MIGRATIONS;
+use stripefs_controller_state::record::{MigrationKind, MigrationRecord};
 use stripefs_layout::{Coding, Geometry, Striping};
 use stripefs_planning::groups::CodingPolicy;
-use stripefs_protocol::metadata::MetadataError;
+use stripefs_protocol::metadata::{MetadataError, MigrationPhase};
 
 use crate::cluster::Cluster;
 use crate::history::{CELL_SIZE, STRIPE_SIZE};
@@ -20,6 +22,17 @@ pub(crate) fn draw_coding_policy(random: &Random) -> CodingPolicy {
 }
 
 impl Cluster {
+    /// Returns the automatic repacks that have left the queue, the oldest first.
+    pub fn list_started_repacks(&self) -> Vec<MigrationRecord> {
+        let rows = MIGRATIONS.scan_rows(&*self.consensus.get_view(), &(), None, usize::MAX);
+        let reports = rows.expect("a state in memory is readable").into_iter().map(|(_, report)| report);
+        let is_started = |report: &MigrationRecord| report.phase != MigrationPhase::Queued;
+        reports
+            .filter(|report| matches!(report.intent.kind, MigrationKind::Repack { .. }))
+            .filter(is_started)
+            .collect()
+    }
+
     /// With the default `min_copies`, a file of whole copies may take writes on the two disks that are then lost.
     pub fn needs_explicit_codes(&self) -> bool {
         self.controller_options.min_copies <= self.max_lost_disk_count

@@ -8,7 +8,7 @@ use futures::TryFutureExt;
 use futures::future::try_join_all;
 use stripefs_client::{Client, Error, FileId, Striping, WaitPolicy};
 use stripefs_protocol::metadata::{
-    ArchiveAction, Attributes, ClientStatus, ListClients, ServerState, SessionState,
+    ArchiveAction, Attributes, ClientStatus, ListClients, MigrationPhase, ServerState, SessionState,
 };
 
 use crate::administration::Administrator;
@@ -96,6 +96,10 @@ impl Scenario {
             self.cluster.require_progress("the finalization", PROGRESS_TIMEOUT, finalization).await??;
         }
 
+        for report in self.cluster.list_started_repacks() {
+            let outcome = if report.phase == MigrationPhase::Finished { "Finished" } else { "Aborted" };
+            self.cluster.recorder.count_event("repack", format_args!("{outcome}"));
+        }
         if random.draw_bool(0.2) || self.options.fills_cluster {
             let mut round = FillRound { cluster: &self.cluster, administrator: &mut administrator };
             self.cluster

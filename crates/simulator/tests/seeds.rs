@@ -27,6 +27,7 @@ fn the_fixed_seeds_keep_every_guarantee() {
         "command Convert",
         "degraded codeword after lost disks: 2",
         "space Repack",
+        "repack Finished",
         "fault ClockStep",
         "time Advanced",
         "time Changed",
@@ -299,6 +300,12 @@ fn a_fill_or_a_listing_that_ignores_the_fence_loses_fragments() {
         let options = Options { fault: Some(fault), sweeps_frequently: true, ..Options::default() };
         search_for_defect(defect, options, is_lost_fragment);
     }
+}
+
+#[test]
+fn a_recode_that_ignores_a_write_or_an_object_loses_data() {
+    assert_defect_is_found(Defect::Coding(CodingDefect::RecodeChangedRange), None, is_wrong_answer);
+    assert_defect_is_found(Defect::Coding(CodingDefect::FinishPartialRecode), None, is_lost_fragment);
 }
 
 #[test]

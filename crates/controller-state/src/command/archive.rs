@@ -159,6 +159,7 @@ fn release_file(
         end_migration(update, restore.id, MigrationPhase::Aborted { reason }, now)?;
         update.record.backing = None;
     }
+    crate::migration::recode::abort_recode(update, "the file was released", now)?;
     // Nothing reads these objects again. They remain only to refuse older generations.
     let sequences: Vec<_> =
         update.record.objects.iter().map(|object| (object.id, Sequence::default())).collect();

@@ -9,6 +9,7 @@ use super::shard::{self, ShardChange};
 use crate::UpdateError;
 use crate::error::check_condition;
 use crate::migration::backing::BackingChange;
+use crate::migration::recode::RecodeChange;
 use crate::migration::{self, MigrationChange};
 use crate::record::tables::TargetCounts;
 use crate::record::{AccessMode, FileUpdate, ObjectRecord, Replica, SealState, TargetMembership, WriteSet};
@@ -71,6 +72,7 @@ pub enum FileChange {
     ClearWriteTimes,
     /// Every object has committed this generation, except the lost ones.
     ConfirmPartialGeneration(Generation),
+    Recode(RecodeChange),
 }
 
 pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Result<(), UpdateError> {
@@ -120,6 +122,7 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
             FileChange::Backing(change) => {
                 migration::backing::apply_change(&mut update, change, command.now)?
             }
+            FileChange::Recode(change) => migration::recode::apply_change(&mut update, change, command.now)?,
             FileChange::Shards(change) => shard::apply_change(&mut update, change)?,
             FileChange::Migration(change) => migration::apply_change(&mut update, change, command.now)?,
         }

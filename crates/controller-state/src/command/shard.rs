@@ -130,7 +130,7 @@ fn allocate_groups(
     add_groups(update, groups)
 }
 
-fn add_groups(update: &mut FileUpdate, groups: Vec<Vec<TargetId>>) -> Result<(), UpdateError> {
+pub(crate) fn add_groups(update: &mut FileUpdate, groups: Vec<Vec<TargetId>>) -> Result<(), UpdateError> {
     let (fence, epoch) = (update.raise_generation(), update.counters.last_epoch);
     for targets in groups {
         let geometry = update.record.striping.geometry.filter(|geometry| {
@@ -153,7 +153,13 @@ fn add_groups(update: &mut FileUpdate, groups: Vec<Vec<TargetId>>) -> Result<(),
                 stored_bytes: 0,
             });
         }
-        let group = GroupRecord { geometry, shards, is_frozen: false, last_write_generation: fence };
+        let group = GroupRecord {
+            geometry,
+            shards,
+            is_frozen: false,
+            is_retired: false,
+            last_write_generation: fence,
+        };
         update.record.striping.groups.push(group);
     }
     Ok(())

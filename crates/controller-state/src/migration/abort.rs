@@ -63,6 +63,7 @@ pub fn abort_all_migrations(update: &mut FileUpdate, reason: &str, now: Timestam
     for id in update.record.queued_migrations.clone().into_iter().chain(fill) {
         end_migration(update, id, aborted.clone(), now)?;
     }
+    super::recode::abort_recode(update, reason, now)?;
     let Some(migration) = &update.record.migration else { return Ok(()) };
     let phase = if migration.swap_generation.is_some() { MigrationPhase::Finished } else { aborted };
     end_migration(update, migration.id, phase, now)

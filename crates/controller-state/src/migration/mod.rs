@@ -12,6 +12,7 @@ pub mod begin;
 pub mod mirror;
 mod placement;
 pub mod queue;
+pub mod recode;
 pub mod restripe;
 pub mod selection;
 mod shards;
@@ -124,9 +125,9 @@ pub fn update_intent(
     let mut update = FileUpdate::load(transaction, report.file)?;
     update.record.revision += 1;
     let fill = update.record.backing.as_mut().and_then(|backing| backing.migration.as_mut());
-    if let Some(migration) =
-        update.record.migration.iter_mut().chain(fill).find(|migration| migration.id == id)
-    {
+    let mut running =
+        update.record.migration.iter_mut().chain(fill).chain(&mut update.record.striping.recode);
+    if let Some(migration) = running.find(|migration| migration.id == id) {
         change(&mut migration.intent);
     }
     update.store_record()
@@ -153,6 +154,7 @@ pub(crate) fn end_migration(
     let report = update_report(update, id, |report| (report.phase, report.end_time) = (phase, Some(now)))?;
     if !dequeue_migration(update, id)? {
         update.record.migration.take_if(|migration| migration.id == id);
+        update.record.striping.recode.take_if(|recode| recode.id == id);
         update
             .record
             .backing

@@ -20,6 +20,8 @@ pub enum Activity {
     Restore,
     /// Frozen objects exist.
     Freeze,
+    /// The primaries rewrite their data in place.
+    Rewrite,
     /// A [`Operation::Recovery`] is queued, at any position.
     QueuedRecovery,
 }
@@ -33,6 +35,8 @@ pub enum Operation {
     Restripe,
     /// Replaces them automatically. After a refusal it would be queued again at once.
     Repack,
+    /// A repack that keeps the objects.
+    Recode,
     Archive,
     Release,
     /// A release that replaces damaged objects by a clean archive copy.
@@ -69,17 +73,17 @@ pub fn select_operation(running: Activity, requested: Operation, health: FileHea
         (_, Archive, _) => Run,
 
         (Idle, Restripe, Incomplete) => Refuse,
-        (Idle, Repack, Incomplete) => Wait,
-        (Idle, Restripe | Repack, Intact | Damaged) => Run,
+        (Idle, Repack | Recode, Incomplete) => Wait,
+        (Idle, Restripe | Repack | Recode, Intact | Damaged) => Run,
         (Idle, Drain | Move | Release | Recovery, _) => Run,
 
         (Copy, Recovery, _) => Preempt,
-        (Copy, Drain | Move | Restripe | Repack | Release, _) => Wait,
+        (Copy, Drain | Move | Restripe | Repack | Recode | Release, _) => Wait,
         // It omits the lost objects, so it ends.
-        (Activation, Drain | Move | Restripe | Repack | Release | Recovery, _) => Wait,
+        (Activation, Drain | Move | Restripe | Repack | Recode | Release | Recovery, _) => Wait,
 
-        // A fill can last for days, so a drain does not wait for it.
-        (Fill | Restore | Freeze, Drain, _) => Run,
+        // A fill can last for days, so a drain or a rebuild does not wait for it.
+        (Fill | Restore | Freeze, Drain | Recode, _) => Run,
         (Fill | Restore | Freeze, Move | Restripe | Repack, _) => Wait,
         (Fill, Release, Intact) => Wait,
         // This fill may never end. The release reports that the file has no clean copy.
@@ -87,9 +91,15 @@ pub fn select_operation(running: Activity, requested: Operation, health: FileHea
         // The release's own command ends these.
         (Fill, Recovery, _) | (Restore | Freeze, Release | Recovery, _) => Run,
 
+        // The command of a recode or a release ends the running recode.
+        (Rewrite, Drain | Recode | Release | Recovery, _) => Run,
+        (Rewrite, Move, Intact) | (Rewrite, Restripe | Repack, _) => Wait,
+        // This recode may never end.
+        (Rewrite, Move, Damaged | Incomplete) => Run,
+
         (QueuedRecovery, Drain, _) => Wait,
         // These precede the recovery in the queue, and would copy objects that it discards.
-        (QueuedRecovery, Move | Restripe | Repack, _) => Refuse,
+        (QueuedRecovery, Move | Restripe | Repack | Recode, _) => Refuse,
         (QueuedRecovery, Release | Recovery, _) => Run,
     }
 }
@@ -126,7 +136,9 @@ impl FileRecord {
         let fill =
             self.get_fill().map(|_| self.get_backing_copy().map_or(Activity::Fill, |_| Activity::Restore));
         let freeze = self.get_freeze_generation().map(|_| Activity::Freeze);
-        [Some(Activity::Idle), migration, fill, freeze].into_iter().flatten()
+        [Some(Activity::Idle), migration, fill, freeze, self.get_recode().map(|_| Activity::Rewrite)]
+            .into_iter()
+            .flatten()
     }
 }
 
@@ -137,7 +149,8 @@ mod tests {
 
     use super::*;
 
-    const ACTIVITIES: [Activity; 7] = [Idle, Copy, Activation, Fill, Restore, Freeze, QueuedRecovery];
+    const ACTIVITIES: [Activity; 8] =
+        [Idle, Copy, Activation, Fill, Restore, Freeze, Rewrite, QueuedRecovery];
     const HEALTHS: [FileHealth; 3] = [FileHealth::Intact, FileHealth::Damaged, FileHealth::Incomplete];
 
     #[test]
@@ -154,11 +167,11 @@ mod tests {
     #[test]
     fn no_second_migration_or_backing_starts() {
         for health in HEALTHS {
-            for requested in [Drain, Move, Restripe, Repack, Release, Recovery] {
+            for requested in [Drain, Move, Restripe, Repack, Recode, Release, Recovery] {
                 assert_ne!(select_operation(Copy, requested, health), Decision::Run);
                 assert_ne!(select_operation(Activation, requested, health), Decision::Run);
             }
-            for running in [Fill, Restore, Freeze] {
+            for running in [Fill, Restore, Freeze, Rewrite] {
                 assert_ne!(select_operation(running, Restripe, health), Decision::Run);
                 assert_ne!(select_operation(running, Repack, health), Decision::Run);
             }

@@ -208,6 +208,7 @@ impl FileRecord {
     pub fn is_immutable(&self) -> bool {
         self.seal_state == SealState::Sealed
             && self.confirmed_generation == self.generation
+            && self.get_recode().is_none()
             && (self.backing.is_none() || self.list_current_objects().next().is_none())
     }
 
@@ -233,6 +234,7 @@ impl FileRecord {
         !self.is_immutable()
             || self.migration.is_some()
             || self.has_backing_work()
+            || self.has_retired_groups()
             || self
                 .objects
                 .iter()

@@ -36,7 +36,7 @@ pub enum MigrationKind {
     /// Archives or releases the file.
     Job(ArchiveJob),
     Restore,
-    /// A restripe to the same striping, which rewrites the data with the code that suits the pool now.
+    /// Rewrites the data in whole codewords: as a recode, or as a restripe to the same striping.
     Repack {
         cause: RepackCause,
         placement: Placement,
@@ -125,7 +125,7 @@ impl MigrationIntent {
         self.is_restripe() && self.get_priority() <= CopyPriority::Drain
     }
 
-    /// Returns whether the migration replaces the file's objects.
+    /// Returns whether the migration rewrites the file's data.
     pub fn is_restripe(&self) -> bool {
         matches!(self.kind, MigrationKind::Restripe { .. } | MigrationKind::Repack { .. })
     }

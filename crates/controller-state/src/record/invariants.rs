@@ -17,7 +17,7 @@ impl FileRecord {
     /// Returns the first violation. A record with one would make its file wait forever, or lose a change.
     pub fn check_invariants(&self) -> Result<(), String> {
         let (changes, queue) = (&self.pending_changes, &self.queued_migrations);
-        let mut running = self.migration.iter().chain(self.get_fill());
+        let mut running = self.migration.iter().chain(self.get_fill()).chain(self.get_recode());
         let is_moving = self.migration.as_ref().is_some_and(|migration| migration.swap_generation.is_none());
         let mut replicas = self.objects.iter().flat_map(|object| &object.replicas);
         let mut freezes = self.objects.iter().filter_map(|object| object.freeze);
@@ -39,6 +39,7 @@ impl FileRecord {
             (freezes.all(|freeze| freeze.generation <= self.generation), "a freeze is newer than generation"),
             (!(self.is_released() && has_current_objects), "a released file has objects in its layout"),
             (!(is_unsealed && self.get_clean_copy().is_some()), "an unsealed file has a clean archive copy"),
+            (!(self.is_released() && self.get_recode().is_some()), "a released file is being recoded"),
             (BTreeSet::from_iter(queue).len() == queue.len(), "a migration is queued twice"),
             (running.all(|migration| !queue.contains(&migration.id)), "a running migration is queued"),
             (

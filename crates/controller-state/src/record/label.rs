@@ -6,7 +6,7 @@ use stripefs_layout::{FileId, Generation, ObjectId, ShardId, Timestamp};
 use stripefs_protocol::inventory::FileLabel;
 
 use super::tables::PROVEN_SIZES;
-use super::{BackingRecord, FileRecord, SealState, SourceRecord};
+use super::{BackingRecord, FileRecord, GroupRecord, SealState, SourceRecord};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileOwner {
@@ -37,7 +37,7 @@ pub struct LayoutSummary {
     pub owner: FileOwner,
     /// Shows a restore that servers have joined after its backup.
     pub server_count: u32,
-    /// Without objects, shards and migrations, but with its fill.
+    /// Without objects, shards and migrations, but with its fill. A new recode empties its retired groups.
     pub record: FileRecord,
     pub components: Vec<ComponentObjects>,
     /// The first shard and the shard count of each group.
@@ -47,7 +47,7 @@ pub struct LayoutSummary {
 impl LayoutSummary {
     pub fn new(record: &FileRecord, owner: FileOwner, server_count: u32) -> Self {
         let mut record = FileRecord { migration: None, queued_migrations: Vec::new(), ..record.clone() };
-        (record.archive.upload, record.archive.restore_error) = (None, None);
+        (record.archive.upload, record.archive.restore_error, record.striping.recode) = (None, None, None);
         if let Some(BackingRecord { source: SourceRecord::Objects { layout, .. }, .. }) = &mut record.backing
         {
             layout.components.iter_mut().for_each(|component| component.objects.clear());
@@ -67,6 +67,26 @@ impl LayoutSummary {
             (shards.first().map(|shard| shard.id).unwrap_or_default(), shards.len() as u8)
         });
         Self { owner, server_count, components: components.collect(), groups: groups.collect(), record }
+    }
+
+    /// Adds the groups into which a `later` branch may have recoded the objects that it shares with this label. They are
+    /// retired, so that a recode empties them.
+    pub fn add_branch_groups(&mut self, later: &Self) {
+        for (group, shards) in later.record.striping.groups.iter().zip(&later.groups) {
+            let mut referring =
+                later.components.iter().filter(|part| part.freeze_generation.is_some() == group.is_frozen);
+            let shared = referring
+                .find_map(|part| self.components.iter().find(|own| own.first_object == part.first_object));
+            if let Some(own) = shared.filter(|_| !self.groups.contains(shards)) {
+                let is_frozen = own.freeze_generation.is_some();
+                self.record.striping.groups.push(GroupRecord {
+                    is_frozen,
+                    is_retired: !is_frozen,
+                    ..group.clone()
+                });
+                self.groups.push(*shards);
+            }
+        }
     }
 
     /// A repeated restore may have the lost object, and must not take the estimated size of `file` for a lower bound.

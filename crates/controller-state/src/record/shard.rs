@@ -8,7 +8,7 @@ use stripefs_layout::{
 };
 
 use super::rebalance::scale_bytes;
-use super::{FileRecord, ObjectRecord, SealState, TargetLineage, TargetRecord};
+use super::{FileRecord, ObjectRecord, RunningMigration, SealState, TargetLineage, TargetRecord};
 
 /// A shard's fragments on one target. It is indexed, retired and deleted like an object's replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,9 +109,17 @@ pub struct GroupRecord {
     pub is_frozen: bool,
     /// The last generation in which fragments may have been written, or have become garbage.
     pub last_write_generation: Generation,
+    /// Belongs to the current objects, but a recode replaces it. [`StoredStripingRecord::Recoded`] stores this.
+    #[serde(skip)]
+    pub is_retired: bool,
 }
 
 impl GroupRecord {
+    /// Returns whether the group takes new codewords.
+    pub fn is_open(&self) -> bool {
+        !self.is_frozen && !self.is_retired
+    }
+
     pub fn is_degraded(&self) -> bool {
         self.shards.iter().any(ShardRecord::is_degraded)
     }
@@ -147,6 +155,10 @@ pub struct StripingRecord {
     pub coded_bytes: u64,
     /// The copy count of the frozen objects, if that of the current ones has changed since the freeze.
     pub frozen_copy_count: Option<u8>,
+    /// The repack that runs in place. Its `swap_generation` refuses further rewrites. [`StoredStripingRecord::Recoded`]
+    /// stores this.
+    #[serde(skip)]
+    pub recode: Option<RunningMigration>,
 }
 
 /// Format version 1 has an `Option<Striping>`, which encodes like the first two variants.
@@ -155,12 +167,25 @@ enum StoredStripingRecord<'a> {
     Default,
     Requested(Cow<'a, Striping>),
     Coded(Cow<'a, StripingRecord>),
+    /// Adds the fields that format version 4 lacks.
+    Recoded {
+        record: Cow<'a, StripingRecord>,
+        recode: Option<Box<RunningMigration>>,
+        are_groups_retired: Vec<bool>,
+    },
 }
 
 impl StripingRecord {
     pub(super) fn encode_record<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let is_coded = self.geometry.is_some() || !self.groups.is_empty() || self.frozen_copy_count.is_some();
         let stored = match &self.requested {
+            _ if self.recode.is_some() || self.groups.iter().any(|group| group.is_retired) => {
+                StoredStripingRecord::Recoded {
+                    record: Cow::Borrowed(self),
+                    recode: self.recode.clone().map(Box::new),
+                    are_groups_retired: self.groups.iter().map(|group| group.is_retired).collect(),
+                }
+            }
             _ if is_coded => StoredStripingRecord::Coded(Cow::Borrowed(self)),
             Some(striping) => StoredStripingRecord::Requested(Cow::Borrowed(striping)),
             None => StoredStripingRecord::Default,
@@ -175,6 +200,15 @@ impl StripingRecord {
                 Self { requested: Some(striping.into_owned()), ..Self::default() }
             }
             StoredStripingRecord::Coded(record) => record.into_owned(),
+            StoredStripingRecord::Recoded { record, recode, are_groups_retired } => {
+                let mut record = Self { recode: recode.map(|recode| *recode), ..record.into_owned() };
+                record
+                    .groups
+                    .iter_mut()
+                    .zip(are_groups_retired)
+                    .for_each(|(group, is_retired)| group.is_retired = is_retired);
+                record
+            }
         })
     }
 }
@@ -200,6 +234,24 @@ impl FileRecord {
     /// Returns the groups of the frozen objects, or of the current ones.
     pub fn list_groups(&self, is_frozen: bool) -> impl Iterator<Item = &GroupRecord> + Clone {
         self.striping.groups.iter().filter(move |group| group.is_frozen == is_frozen)
+    }
+
+    pub fn list_open_groups(&self) -> impl Iterator<Item = &GroupRecord> + Clone {
+        self.striping.groups.iter().filter(|group| group.is_open())
+    }
+
+    pub fn has_retired_groups(&self) -> bool {
+        self.striping.groups.iter().any(|group| group.is_retired)
+    }
+
+    pub fn get_recode(&self) -> Option<&RunningMigration> {
+        self.striping.recode.as_ref()
+    }
+
+    /// Returns whether a recode is running, and every object refuses its further rewrites.
+    pub fn is_recode_closed(&self) -> bool {
+        let generation = self.get_recode().and_then(|recode| recode.swap_generation);
+        generation.is_some_and(|generation| generation <= self.confirmed_generation)
     }
 
     /// Returns the objects that may refer to fragments in `group`.
@@ -234,9 +286,9 @@ impl FileRecord {
         self.list_live_shards().any(|(_, shard)| shard.movement == Some(Movement::Back))
     }
 
-    /// Returns whether clients or a fill may write fragments in the current generation.
+    /// Returns whether clients, a fill or a recode may write fragments in the current generation.
     pub fn takes_fragments(&self) -> bool {
-        self.seal_state == SealState::Unsealed || self.get_fill().is_some()
+        self.seal_state == SealState::Unsealed || self.get_fill().is_some() || self.get_recode().is_some()
     }
 
     /// Returns the copy count of the current objects. References must survive as many failures as their fragments.
@@ -280,7 +332,7 @@ impl FileRecord {
 
     /// Call this once all objects are frozen.
     pub fn freeze_groups(&mut self) {
-        self.striping.groups.iter_mut().for_each(|group| group.is_frozen = true);
+        self.striping.groups.iter_mut().for_each(|group| (group.is_frozen, group.is_retired) = (true, false));
         self.set_geometry(None);
     }
 

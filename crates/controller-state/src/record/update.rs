@@ -25,6 +25,7 @@ struct IndexEntries {
     generation: Generation,
     object_count: u64,
     degraded_object_count: u64,
+    /// See [`FileRecord::refuses_writes`].
     is_sealed: bool,
     has_fill: bool,
     is_pending: bool,
@@ -37,7 +38,7 @@ impl IndexEntries {
         let mut entries = Self {
             generation: record.generation,
             object_count: record.objects.len() as u64,
-            is_sealed: record.seal_state == SealState::Sealed,
+            is_sealed: record.refuses_writes(),
             has_fill: record.get_fill().is_some(),
             is_pending: record.has_outstanding_work(),
             is_damaged: record.is_damaged(),
@@ -83,9 +84,14 @@ impl IndexEntries {
 }
 
 impl FileRecord {
+    /// A recode counts as a writer, because a disk that has lost its versions refers to freed codewords.
+    fn refuses_writes(&self) -> bool {
+        self.seal_state == SealState::Sealed && self.get_recode().is_none()
+    }
+
     /// Returns the last epoch up to which no client has written since the file was last sealed, or zero if that is unknown.
     pub fn load_seal_end(&self, view: &dyn View, file: FileId) -> Result<Epoch, StoreError> {
-        if self.seal_state == SealState::Sealed {
+        if self.refuses_writes() {
             return Ok(Epoch(u64::MAX));
         }
         Ok(SEAL_ENDS.get_row(view, &file)?.unwrap_or_default())

@@ -146,11 +146,17 @@ pub fn restore_file(
     let branch @ Branch { evidence, has_diverged, .. } = &select_branch(&backup, all_evidence, disks)?;
     let label = evidence.find_later_label(&backup)?;
     let has_later_label = label.is_some();
-    let summary = match label {
+    let mut summary = match label {
         Some(label) => label,
         None => LayoutSummary::new(&backup, FileOwner::default(), 0)
             .remove_size_estimate(update.transaction, file)?,
     };
+    if let Some(later) = all_evidence.decode_newest_label()?
+        && later.record.generation.get_branch() > summary.record.generation.get_branch()
+        && crate::get_cluster_version(update.transaction)?.is_current()
+    {
+        summary.add_branch_groups(&later);
+    }
     let assessment = Assessment::new(summary, &backup, branch, disks);
     let copy_label = assessment.copy.as_ref().and_then(|copy| copy.found.label.as_ref());
     let (source, mut outcome) = assessment.findings.decide_outcome();

@@ -407,12 +407,39 @@ fn a_missed_truncate_keeps_a_later_extension_to_the_size_of_the_copy() {
     assert_eq!(merge_branch_labels(100, (30, 30), (100, 60), 2), ((100, 30), true));
 }
 
+#[test]
+fn a_label_gets_the_groups_into_which_a_later_branch_has_recoded_its_objects() {
+    let create_label = |first_shard| {
+        let (mut summary, geometry) = (create_summary(1, false), Geometry { data_count: 2, parity_count: 1 });
+        let (shards, last_write_generation) = (Vec::new(), Generation(5));
+        let group =
+            GroupRecord { geometry, shards, is_frozen: false, is_retired: false, last_write_generation };
+        (summary.record.striping.groups, summary.groups) = (vec![group], vec![(ShardId(first_shard), 4)]);
+        summary
+    };
+    let (mut original, mut restriped) = (create_label(10), create_label(30));
+    restriped.components[0].first_object.0 += 100;
+    [create_label(10), create_label(20), restriped]
+        .iter()
+        .for_each(|later| original.add_branch_groups(later));
+    assert_eq!(original.groups, [(ShardId(10), 4), (ShardId(20), 4)]);
+    assert_eq!(
+        Vec::from_iter(original.record.striping.groups.iter().map(|group| group.is_retired)),
+        [false, true]
+    );
+}
+
 /// The file has 100 bytes in four shards of a 2+1 code, and one of its two replicas is on a lost disk.
 /// `shard_sizes` are those of the shards that were found, and `is_decodable` is the result of the check of their indexes.
 fn restore_coded_file(shard_sizes: &[u64], is_decodable: bool, has_copy: bool) -> (FileOutcome, FileRecord) {
     let (mut summary, geometry) = (create_summary(1, false), Geometry { data_count: 2, parity_count: 1 });
-    let group =
-        GroupRecord { geometry, shards: Vec::new(), is_frozen: false, last_write_generation: Generation(5) };
+    let group = GroupRecord {
+        geometry,
+        shards: Vec::new(),
+        is_frozen: false,
+        is_retired: false,
+        last_write_generation: Generation(5),
+    };
     summary.record.set_geometry(Some(geometry));
     (summary.record.striping.groups, summary.groups) = (vec![group], vec![(ShardId(10), 4)]);
     let mut evidence = create_evidence(&summary, &[(1, 3, [1, 2])], has_copy);

@@ -124,7 +124,10 @@ fn list_relieved_targets(view: &dyn View) -> Result<BTreeSet<TargetId>, StoreErr
         let Some(report) = MIGRATIONS.get_row(view, &id)? else { continue };
         let Some(record) = FILES.get_row(view, &report.file)? else { continue };
         let running = record.migration.as_ref().map(|migration| migration.id);
-        if running.or(record.queued_migrations.first().copied()) != Some(id) || record.has_backing_work() {
+        if running.or(record.queued_migrations.first().copied()) != Some(id)
+            || record.has_backing_work()
+            || record.get_recode().is_some()
+        {
             continue;
         }
         let copies = record.objects.iter().flat_map(|object| object.list_copies());

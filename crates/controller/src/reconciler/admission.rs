@@ -25,6 +25,8 @@ pub enum WorkKind {
     Migration,
     /// Admitted until the fill ends, pauses or stalls. A fill that resumes, also under a new leader, runs without slots.
     Restripe,
+    /// A repack in place. It gives up its slots while it is paused or stalled, and requests them again.
+    Recode,
     /// An archive or release job.
     Job,
     Restore,

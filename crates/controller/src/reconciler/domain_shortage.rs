@@ -6,8 +6,8 @@ use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::record::{MigrationIntent, MigrationKind, RepackCause};
 use stripefs_layout::Placement;
+use stripefs_planning::recode::{needs_narrower_groups, plan_recode};
 use stripefs_planning::restripe::{RestripeBlocker, plan_restripe};
-use stripefs_planning::shard_moves::lacks_domains;
 use stripefs_planning::shard_repairs::is_unblocked_by_abort;
 
 use super::migration::report_drain_blocker;
@@ -18,14 +18,13 @@ const REPACK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Step<'_> {
     pub(super) fn needs_narrower_groups(&self) -> bool {
-        // Drains and repairs leave the file's list of servers if they must.
-        let placement = Placement { servers: Vec::new(), ..self.record.get_placement() };
-        lacks_domains(self.cluster, self.record, &placement)
+        needs_narrower_groups(self.cluster, self.record)
     }
 
-    /// Returns whether a drain needs a repack of the file, which can only follow the running fill.
+    /// Returns whether a drain needs a repack of the file, which in cluster version 4 can only follow the running fill.
     pub(super) fn is_drain_waiting_for_fill(&self) -> bool {
-        !self.are_migrations_paused
+        !self.is_version_current
+            && !self.are_migrations_paused
             && self
                 .record
                 .list_live_shards()
@@ -33,16 +32,16 @@ impl Step<'_> {
             && self.needs_narrower_groups()
     }
 
-    /// Call if a drain has no move. Only the end of the fill then frees the frozen shards on its servers.
+    /// Call if a drain has no move. Only the end of the recode or the fill then frees the old shards on its servers.
     pub(super) fn report_drain_behind_fill(&mut self) {
-        let Some(fill) = self.record.get_fill() else { return };
+        let Some(fill) = self.record.get_recode().or(self.record.get_fill()) else { return };
         let state = match (fill.intent.is_paused, fill.intent.bandwidth_limit) {
             (true, _) => "is paused",
             (false, Some(_)) => "has a bandwidth limit",
             (false, None) => return,
         };
-        let frozen_shards = self.record.list_live_shards().filter(|(group, _)| group.is_frozen);
-        let targets: Vec<_> = frozen_shards.map(|(_, shard)| shard.location.target).collect();
+        let old_shards = self.record.list_live_shards().filter(|(group, _)| !group.is_open());
+        let targets: Vec<_> = old_shards.map(|(_, shard)| shard.location.target).collect();
         let reason = format!(
             "its old shards have no destination, and stay until the end of migration {}, which {state}",
             fill.id
@@ -61,7 +60,10 @@ impl Reconciler {
             Ok(false) => {
                 step.report_repair_blocker("no other failure domain is up and has space for its shard")
             }
-            Err(_) if record.has_backing_work() && record.get_restore().is_none() => {}
+            Err(_)
+                if !step.is_version_current
+                    && record.has_backing_work()
+                    && record.get_restore().is_none() => {}
             Err(reason) => step.report_repair_blocker(reason),
         }
         let is_repack_queued = repack == Ok(true);
@@ -84,15 +86,18 @@ impl Reconciler {
         let (cluster, record) = (step.cluster, step.record);
         if !step.needs_narrower_groups() {
             return Ok(false);
-        } else if record.has_backing_work() {
+        } else if record.has_backing_work() && !step.is_version_current {
             return Err("it is repacked for fewer failure domains once its fill has ended".into());
         }
         let intent =
             MigrationIntent::new(MigrationKind::Repack { cause, placement: Placement::default() }, None);
         let (sizes, min_copies) = (self.estimate_sizes(record), step.options.min_copies);
-        if let Err(blocker) =
-            plan_restripe(cluster, (record, &self.space.sizes), &intent, sizes, min_copies, self.seed)
-        {
+        let file = (record, &self.space.sizes);
+        let blocker = match step.is_version_current {
+            true => plan_recode(cluster, file, cause, sizes.0, self.seed).err(),
+            false => plan_restripe(cluster, file, &intent, sizes, min_copies, self.seed).err(),
+        };
+        if let Some(blocker) = blocker {
             let reason = match blocker {
                 RestripeBlocker::AwaitsSpace => "that waits for space".into(),
                 RestripeBlocker::Abort(reason) => reason,

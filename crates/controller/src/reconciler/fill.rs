@@ -25,8 +25,8 @@ pub(super) const CALL_DURATION: Duration = Duration::from_millis(500);
 const MAX_DELAY_AFTER_CONFIGURE: Duration = Duration::from_millis(100);
 /// After its calls have failed for this long, the fill stops waiting for usable shards. That outlasts
 /// a writer's avoidance of a target that has failed.
-const CODED_FILL_TIMEOUT: Duration = Duration::from_secs(15);
-const INLINE_PERIOD: Duration = Duration::from_secs(60);
+pub(super) const CODED_FILL_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const INLINE_PERIOD: Duration = Duration::from_secs(60);
 /// Bounds the size of the command that frees objects.
 const MAX_RECORDED_ENTRY_COUNT: usize = 16_384;
 

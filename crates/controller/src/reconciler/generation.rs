@@ -6,7 +6,7 @@ use std::time::Duration;
 use stripefs_controller_state::command::file::{FileChange, ObjectTotals};
 use stripefs_controller_state::command::shard::ShardChange;
 use stripefs_controller_state::migration::backing::BackingChange;
-use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState, SyncReason};
+use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState};
 use stripefs_layout::{BootTime, Generation};
 use stripefs_planning::allocation;
 use stripefs_planning::cluster::TICK_INTERVAL;
@@ -39,7 +39,7 @@ pub struct GenerationState {
     recounted_generation: Option<Generation>,
     revoked_generation: Generation,
     /// At the last exchange of the lock state.
-    had_fill: bool,
+    was_rewriting: bool,
     pub(super) barriers: BarrierTimer,
     /// The earliest time at which the frozen objects are asked for their writes again.
     pub next_write_query_time: BootTime,
@@ -76,10 +76,9 @@ impl Reconciler {
         if std::mem::replace(&mut self.generation.revoked_generation, record.generation) < record.generation {
             locks.revoke_locks(self.file, record.generation);
         }
-        // The stored bytes that a client has cached during a fill are an estimate.
-        if std::mem::replace(&mut self.generation.had_fill, record.get_fill().is_some())
-            && !self.generation.had_fill
-        {
+        // The stored bytes that a client has cached during a fill are an estimate, and a recode frees its references.
+        let is_rewriting = record.get_fill().or(record.get_recode()).is_some();
+        if std::mem::replace(&mut self.generation.was_rewriting, is_rewriting) && !is_rewriting {
             locks.recall_read_leases(self.file);
         }
         if self
@@ -101,7 +100,7 @@ impl Reconciler {
         let committed = generations.min().unwrap_or_default().max(record.confirmed_generation);
         self.progress.committed_generation = self.progress.committed_generation.max(committed);
         // A sweep also voids the fragments in flight, which wait in the same queues as its calls.
-        let is_sweeping = record.list_shards().any(|(_, shard)| shard.sync == Some(SyncReason::Sweep));
+        let is_sweeping = super::repack::is_sweeping(cluster, record);
         self.generation
             .barriers
             .record_state(self.progress.committed_generation < record.generation || is_sweeping, step.now);

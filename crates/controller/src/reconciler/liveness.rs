@@ -13,6 +13,7 @@ impl Reconciler {
             || record.objects.iter().any(|object| !object.is_activated)
             || record.migration.is_some()
             || record.has_backing_work()
+            || record.get_recode().is_some()
             || step.first_queued_migration.is_some();
         let has_call = step.has_calls_in_flight
             || step

@@ -55,6 +55,7 @@ pub struct WorkStatus {
     pub source_servers: Vec<ServerId>,
     /// Of the running fill.
     pub fill_progress: ProgressMeter,
+    pub recode_progress: Option<(stripefs_layout::MigrationId, ProgressMeter)>,
     /// The objects whose writes fail for lack of space, and that no other target can take.
     pub full_objects: BTreeSet<ObjectId>,
     /// A restripe reports under [`WorkKind::Migration`].

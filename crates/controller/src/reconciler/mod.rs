@@ -25,6 +25,7 @@ mod hot_shards;
 mod liveness;
 mod mailbox;
 mod migration;
+mod recode;
 mod repack;
 mod restripe;
 mod selection;
@@ -52,6 +53,7 @@ use stripefs_planning::cluster::ClusterMap;
 use stripefs_protocol::backing::FillStatus;
 use stripefs_protocol::coding::SyncStatus;
 use stripefs_protocol::metadata::MetadataError;
+use stripefs_protocol::recode::RecodeStatus;
 use stripefs_protocol::storage::{CatchUpStatus, ObjectStatus, StorageError};
 use stripefs_rpc::CallError;
 
@@ -101,6 +103,11 @@ enum Event {
         epoch: Epoch,
         result: CallResult<FillStatus>,
     },
+    Recode {
+        object: ObjectId,
+        call: (MigrationId, Epoch),
+        result: CallResult<RecodeStatus>,
+    },
     FillCount {
         object: ObjectId,
         epoch: Epoch,
@@ -131,6 +138,7 @@ struct ObjectTracker {
     copies: BTreeMap<ReplicaId, catch_up::CopyState>,
     damage: damage::DamageState,
     fill: fill::FillState,
+    recode: recode::ObjectRecode,
     /// A command that starts another epoch is planned or in flight.
     is_reconfiguring: bool,
 }
@@ -148,6 +156,7 @@ struct Reconciler {
     migration: migration::MigrationState,
     avoided_server: Option<failure_reports::AvoidedServer>,
     restripe: restripe::RestripeState,
+    recode: recode::RecodeState,
     garbage_check: repack::GarbageCheck,
     expansion: repack::ExpansionState,
     job: archive::JobState,
@@ -179,6 +188,7 @@ impl Reconciler {
             migration: Default::default(),
             avoided_server: None,
             restripe: Default::default(),
+            recode: Default::default(),
             garbage_check: Default::default(),
             expansion: Default::default(),
             job: Default::default(),
@@ -206,7 +216,8 @@ impl Reconciler {
     ) {
         self.track_epochs(record);
         self.shards.track_syncs(record);
-        self.track_sweeps(record);
+        self.track_sweeps(cluster, record);
+        self.track_recode(record);
         events.into_iter().for_each(|event| self.handle_event(cluster, record, event, now));
         demands.into_iter().for_each(|demand| self.handle_demand(cluster, record, demand, now));
     }
@@ -222,6 +233,7 @@ impl Reconciler {
         self.start_catch_up_calls(step);
         self.start_sync_calls(step);
         self.start_fill_calls(step);
+        self.start_recode_calls(step);
         self.start_damage_probes(step);
         self.start_archive_job(step);
         step.guard_drained_targets();
@@ -237,6 +249,8 @@ impl Reconciler {
             || record.migration.is_some()
             || record.has_backing_work()
             || self.admissions.is_admitted(WorkKind::Restripe)
+            || record.get_recode().is_some()
+            || self.admissions.is_admitted(WorkKind::Recode)
             || self.job.is_pending()
             || self.generation.awaits_seal()
     }
@@ -250,6 +264,7 @@ impl Reconciler {
                 tracker.configure.start_epoch();
                 tracker.reports.start_epoch();
                 tracker.fill.start_epoch();
+                tracker.recode = Default::default();
                 tracker.copies.values_mut().for_each(catch_up::CopyState::start_epoch);
                 (tracker.is_reconfiguring, tracker.damage.needs_standby) = (false, false);
             }
@@ -292,6 +307,11 @@ impl Reconciler {
             Event::Fill { object, epoch, result } => {
                 if let Some(object) = record.find_object(object) {
                     self.handle_fill_result(object, epoch, result, now);
+                }
+            }
+            Event::Recode { object, call, result } => {
+                if let Some(object) = record.find_object(object) {
+                    self.handle_recode_result(object, call, result, now);
                 }
             }
             Event::FillCount { object, epoch, result } => {
@@ -358,6 +378,9 @@ impl Reconciler {
         if step.changes.is_empty() {
             self.plan_backing_removal(step);
             self.plan_garbage_repack(step);
+        }
+        if step.changes.is_empty() {
+            self.plan_recode(step);
         }
         if step.changes.is_empty() {
             self.plan_migration(step);

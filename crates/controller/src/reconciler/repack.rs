@@ -7,6 +7,7 @@ use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::record::{FileRecord, RepackCause, SealState, SyncReason};
 use stripefs_flow::Backoff;
 use stripefs_layout::BootTime;
+use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::repack::{has_excess_expansion, has_excess_garbage};
 
 use super::{Reconciler, Step};
@@ -33,9 +34,30 @@ pub enum GarbageCheck {
     AwaitsObjects,
 }
 
+/// Returns whether the file's data is being rewritten, so that its shards' sizes say nothing about its garbage.
+fn is_rewritten(record: &FileRecord) -> bool {
+    record.has_backing_work() || record.get_recode().is_some()
+}
+
+/// The sweep of a shard whose server is down does not count. It ends only with that outage.
+pub(super) fn is_sweeping(cluster: &ClusterMap, record: &FileRecord) -> bool {
+    let mut shards = record.list_shards().map(|(_, shard)| shard);
+    shards.any(|shard| shard.sync == Some(SyncReason::Sweep) && cluster.is_reachable(shard.location.target))
+}
+
+/// Returns whether the shards' sizes are as current as they can be. A restripe, unlike a recode, would give the file a
+/// narrower code during an outage.
+fn are_shards_measured(step: &Step) -> bool {
+    step.record.list_shards().all(|(_, shard)| {
+        let awaits_server =
+            shard.sync == Some(SyncReason::Sweep) && !step.cluster.is_reachable(shard.location.target);
+        shard.is_idle() || (awaits_server && step.is_version_current)
+    })
+}
+
 impl Reconciler {
-    pub(super) fn track_sweeps(&mut self, record: &FileRecord) {
-        if record.list_shards().any(|(_, shard)| shard.sync == Some(SyncReason::Sweep)) {
+    pub(super) fn track_sweeps(&mut self, cluster: &ClusterMap, record: &FileRecord) {
+        if is_sweeping(cluster, record) {
             self.garbage_check = GarbageCheck::AwaitsSweep;
         }
     }
@@ -43,7 +65,7 @@ impl Reconciler {
     /// Returns whether a sweep must measure the shards now, so that a garbage check follows a report.
     pub(super) fn begin_expansion_sweep(&mut self, step: &mut Step) -> bool {
         let (record, state) = (step.record, &mut self.expansion);
-        if record.has_backing_work() {
+        if is_rewritten(record) {
             (state.sweep_count, state.next_sweep_time) = (0, step.now);
             return false;
         }
@@ -51,7 +73,7 @@ impl Reconciler {
             && record.takes_fragments()
             && self.garbage_check == GarbageCheck::Finished
             && record.queued_migrations.is_empty()
-            && record.list_shards().all(|(_, shard)| shard.is_idle())
+            && are_shards_measured(step)
             && step.is_due(self.generation.barriers.postpone_start(state.next_sweep_time));
         if is_due {
             state.next_sweep_time = step.now + EXPANSION_SWEEP_BACKOFF.get_delay(state.sweep_count);
@@ -72,18 +94,35 @@ impl Reconciler {
         })
     }
 
+    /// A recode starts no barrier, so those of a file without writers end.
+    #[cfg(feature = "fault-injection")]
+    fn draw_recode_cause(&self, step: &Step) -> Option<RepackCause> {
+        let (record, interval) = (step.record, step.options.random_recode_interval?);
+        let is_candidate = step.is_version_current
+            && record.queued_migrations.is_empty()
+            && record.get_recode().is_none()
+            && record.list_open_groups().next().is_some()
+            && (step.has_writers || record.generation.0 <= record.barrier_generation.0 + 1);
+        let random = stripefs_planning::hash::hash_pair(self.seed, record.revision);
+        let cause = if (random >> 63) == 0 { RepackCause::Garbage } else { RepackCause::Repair };
+        (is_candidate && random.is_multiple_of(interval)).then_some(cause)
+    }
+
     pub(super) fn plan_garbage_repack(&mut self, step: &mut Step) {
         let record = step.record;
+        #[cfg(feature = "fault-injection")]
+        if let Some(cause) = self.draw_recode_cause(step).filter(|_| step.changes.is_empty()) {
+            return step.changes.push(FileChange::Migration(MigrationChange::QueueRepack(cause)));
+        }
         // The seal has swept the shards.
-        if self.expansion.is_reported && record.seal_state == SealState::Sealed && !record.has_backing_work()
-        {
+        if self.expansion.is_reported && record.seal_state == SealState::Sealed && !is_rewritten(record) {
             self.garbage_check = GarbageCheck::AwaitsSweep;
         }
         let is_measuring = self.objects.values().any(|tracker| tracker.configure.is_requested);
         if self.garbage_check == GarbageCheck::Finished
             || (self.garbage_check == GarbageCheck::AwaitsObjects && is_measuring)
             || record.seal_state == SealState::Sealing
-            || record.list_shards().any(|(_, shard)| !shard.is_idle())
+            || !are_shards_measured(step)
         {
             return;
         }
@@ -94,7 +133,7 @@ impl Reconciler {
         } else {
             self.sum_reported_bytes()
         };
-        if record.backing.is_some() || record.has_backing_work() {
+        if record.backing.is_some() || is_rewritten(record) {
             return;
         }
         let is_expanded = std::mem::take(&mut self.expansion.is_reported);

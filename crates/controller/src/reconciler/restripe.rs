@@ -24,7 +24,7 @@ use super::{Reconciler, Step};
 const SEAL_TIMEOUT: Duration = Duration::from_secs(1);
 const SPACE_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Outlasts the activation of the new objects, and a failover.
-const FILL_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const FILL_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_REFUSAL_COUNT: u32 = 2;
 
 #[derive(Default)]
@@ -80,7 +80,9 @@ impl Reconciler {
                           add a server, or move the file with `migrate -p` alone first";
             self.set_wait_reason(WaitReason::Retry(reason.into()));
         }
-        let Some((id, intent)) = queued.filter(|_| is_ready) else {
+        let Some((id, intent)) =
+            queued.filter(|(_, intent)| is_ready && step.find_recode_cause(intent).is_none())
+        else {
             self.restripe.seal = None;
             self.update_fill_slots(step);
             return false;

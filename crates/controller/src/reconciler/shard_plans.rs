@@ -12,7 +12,8 @@ use stripefs_planning::shard_repairs::{needs_relocation, plan_shard_repairs};
 
 use super::configure::BATCH_DELAY;
 use super::shard_sync::ShardTracker;
-use super::{Reconciler, Step};
+use super::{Reconciler, Step, WorkKind};
+
 /// In a full pool, the fragments of refused writes take the headroom.
 const FULL_POOL_SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_SWEEP_INTERVAL_FACTOR: u32 = 16;
@@ -43,12 +44,16 @@ impl Reconciler {
         if plan.is_blocked && step.changes.is_empty() {
             self.unblock_repair(step, seed);
         }
+        // A restore of the metadata keeps the retired groups, but not their recode.
+        let needs_repack = match record.has_retired_groups() {
+            true => record.get_recode().is_none(),
+            false => self.shards.needs_repack() && !record.has_backing_work(),
+        };
         if step.changes.is_empty()
-            && self.shards.needs_repack()
-            && !record.has_backing_work()
+            && needs_repack
             && !step.first_queued_migration.as_ref().is_some_and(|(_, intent)| intent.is_urgent_repack())
         {
-            tracing::info!(file = %step.file, "repacking a file whose lost bytes are overwritten");
+            tracing::info!(file = %step.file, "repacking a file whose data needs new codewords");
             step.changes.push(FileChange::Migration(MigrationChange::QueueRepack(RepackCause::Repair)));
         }
     }
@@ -86,7 +91,8 @@ impl Reconciler {
             interval = interval.min(FULL_POOL_SWEEP_INTERVAL);
         }
         // Only a fill that waits for something else gains nothing from still longer intervals.
-        let is_fill_running = self.find_fill_pause(step).is_none() && self.can_fill_proceed(step);
+        let is_fill_running = (self.find_fill_pause(step).is_none() && self.can_fill_proceed(step))
+            || self.admissions.is_admitted(WorkKind::Recode);
         let max_factor = if is_fill_running { u32::MAX } else { MAX_SWEEP_INTERVAL_FACTOR };
         let backoff = stripefs_flow::Backoff::new(interval, interval.saturating_mul(max_factor));
         let next_time = step.now + backoff.get_delay(self.shards.stalled_sweep_count);
@@ -96,8 +102,10 @@ impl Reconciler {
             .insert(self.shards.next_sweep_time.map_or(next_time, |time| time.min(next_time)));
         let is_due = step.is_due(self.generation.barriers.postpone_start(*time));
         if is_due {
-            // A sweep voids the chunks that a fill has in flight, so it could keep a slow fill from storing any.
+            // A sweep voids the chunks that a fill or a recode has in flight, so it could keep a slow fill from storing any.
             let filled_bytes = step.record.backing.as_ref().map(|_| self.status.fill_progress.copied_bytes);
+            let filled_bytes =
+                self.status.recode_progress.map(|(_, meter)| meter.copied_bytes).or(filled_bytes);
             let previous_bytes = std::mem::replace(&mut self.shards.filled_bytes_at_sweep, filled_bytes);
             let is_fill_stalled = filled_bytes.is_some() && filled_bytes == previous_bytes;
             self.shards.stalled_sweep_count =

@@ -9,6 +9,7 @@ use stripefs_controller_state::command::object::{MemberChoice, ObjectChange};
 use stripefs_controller_state::command::shard::{ShardChange, ShardMove};
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
+use stripefs_controller_state::migration::recode::RecodeChange;
 use stripefs_controller_state::record::{
     FileRecord, GroupRecord, ObjectRecord, Replica, SealState, ShardRecord,
 };
@@ -139,7 +140,7 @@ impl Reconciler {
 
     /// Returns how the targets' usage changes once the file has only its final replicas.
     fn compute_reservations(&self, record: &FileRecord) -> Reservations {
-        let mut reservations = Reservations::default();
+        let mut reservations = self.compute_recode_reservations(record);
         for object in &record.objects {
             let required_bytes = self.space.sizes.get_required_bytes(record, object);
             for replica in &object.replicas {
@@ -239,6 +240,11 @@ impl Reconciler {
                         }
                     }
                     admission = Some(HeadroomUse::Forbidden);
+                }
+                FileChange::Recode(RecodeChange::Begin { .. }) => {
+                    reservations.add_reservations(&self.recode.reservations);
+                    admission =
+                        Some(self.recode.headroom_use).filter(|_| !self.recode.reservations.is_empty());
                 }
                 FileChange::Backing(BackingChange::Restripe(_)) => {
                     reservations.add_reservations(&self.restripe.reservations);

@@ -232,7 +232,13 @@ impl Controller {
             | MigrationPhase::Filling
             | MigrationPhase::Reverting { .. } => {
                 let meter = self.mailboxes.lock().get(&record.file).map(|mailbox| match record.phase {
-                    MigrationPhase::Filling => mailbox.status.lock().fill_progress,
+                    MigrationPhase::Filling => {
+                        let status = mailbox.status.lock();
+                        status
+                            .recode_progress
+                            .filter(|(recode, _)| *recode == id)
+                            .map_or(status.fill_progress, |(_, meter)| meter)
+                    }
                     _ => mailbox.status.lock().migration_progress,
                 });
                 let meter = meter.unwrap_or_default();

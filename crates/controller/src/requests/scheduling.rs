@@ -53,7 +53,9 @@ impl Controller {
                 MigrationKind::Restore => WorkKind::Restore,
                 _ => WorkKind::Migration,
             };
-            mailbox.status.lock().wait_reasons.get(&kind).cloned()
+            let reasons = &mailbox.status.lock().wait_reasons;
+            let is_repack = matches!(report.intent.kind, MigrationKind::Repack { .. });
+            reasons.get(&WorkKind::Recode).filter(|_| is_repack).or(reasons.get(&kind)).cloned()
         };
         let pause = find_pause(&report.intent, counters.are_migrations_paused);
         Ok(match report.phase {
@@ -65,6 +67,7 @@ impl Controller {
                     record
                         .get_fill()
                         .or(record.migration.as_ref())
+                        .or(record.get_recode())
                         .filter(|_| report.intent.get_archive_job().is_none())
                         .map(|running| running.id)
                         .or(record.queued_migrations.first().copied())

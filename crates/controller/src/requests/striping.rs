@@ -30,7 +30,7 @@ fn report_group(cluster: &ClusterMap, group: &GroupRecord) -> GroupReport {
     };
     GroupReport {
         geometry: group.geometry,
-        is_frozen: group.is_frozen,
+        is_frozen: !group.is_open(),
         shards: group.shards.iter().map(report_shard).collect(),
     }
 }
@@ -71,7 +71,11 @@ impl Controller {
             geometry: record.striping.geometry,
             copy_count: record.get_copy_count(),
             groups: record.striping.groups.iter().map(|group| report_group(&cluster, group)).collect(),
-            migration: record.get_fill().or(record.migration.as_ref()).map(|migration| migration.id),
+            migration: record
+                .get_fill()
+                .or(record.migration.as_ref())
+                .or(record.get_recode())
+                .map(|migration| migration.id),
         })
     }
 }

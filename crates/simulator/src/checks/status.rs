@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stripefs_client::{Client, Error, FileId, StripingReport};
 use stripefs_controller_state::record::FileRecord;
-use stripefs_layout::{Layout, ObjectId, ServerId, TargetId};
+use stripefs_layout::{Generation, Layout, ObjectId, ServerId, TargetId};
 use stripefs_protocol::metadata::{
     CheckServerStop, ClusterStatus, GroupReport, ListUnreadableFiles, ObjectReport, ReplicaReport,
     ReplicaRole, ServerState, ServerStatus, ShardReport, ShardState, UnreadableCause,
@@ -40,6 +40,8 @@ type Layouts = Vec<FileLayout>;
 struct Outage {
     /// Each file's objects before the outage. A file whose repack was running then is omitted.
     objects: BTreeSet<ObjectId>,
+    /// Each file's generation before the outage. A file whose recode was running then is omitted.
+    generations: BTreeMap<FileId, Generation>,
     stopped: BTreeSet<SocketAddr>,
     /// The file and the servers of each object whose replicas were all on stopped servers before they stopped.
     unavailable_objects: Vec<(FileId, Vec<ServerId>)>,
@@ -56,6 +58,8 @@ struct Outage {
 struct Snapshot {
     records: BTreeMap<FileId, FileRecord>,
     undecodable_files: Vec<FileId>,
+    /// The generation from which each file's last repack has started.
+    recode_generations: BTreeMap<FileId, Generation>,
 }
 
 impl Snapshot {
@@ -63,7 +67,9 @@ impl Snapshot {
         let is_running = |host: Host| !stopped.contains(&host.get_address());
         let undecodable =
             cluster.list_coded_files().into_iter().filter(|file| !file.is_decodable(is_running));
+        let reports = cluster.list_started_repacks();
         Self {
+            recode_generations: reports.iter().map(|report| (report.file, report.old_generation)).collect(),
             records: cluster.list_file_records(),
             undecodable_files: undecodable.map(|file| file.id).collect(),
         }
@@ -145,7 +151,12 @@ async fn fetch_layouts(workload: &Workload, client: &Client) -> Result<Layouts, 
                 let object = record.find_object(report.object);
                 (report, object.map_or(copy_count, |object| record.get_object_copy_count(object)))
             };
-            groups.retain(|group| !group.is_frozen || record.are_frozen_objects_read());
+            let is_retired = |shard: &ShardReport| {
+                record.find_shard(shard.shard).is_some_and(|(group, _)| group.is_retired)
+            };
+            groups.retain(|group| {
+                !group.is_frozen || record.are_frozen_objects_read() || group.shards.iter().any(is_retired)
+            });
             layouts.push(FileLayout {
                 file: file.id,
                 layout,
@@ -182,13 +193,23 @@ impl Outage {
                 }
             }
         }
-        let Snapshot { records, undecodable_files } = Snapshot::new(cluster, &stopped);
+        let Snapshot { records, undecodable_files, .. } = Snapshot::new(cluster, &stopped);
         let idle_layouts = layouts.iter().filter(|layout| !records[&layout.file].are_frozen_objects_read());
         let objects = idle_layouts
             .flat_map(|layout| &layout.layout.components)
             .flat_map(|component| component.objects.clone())
             .collect();
-        Self { objects, stopped, unavailable_objects, undecodable_files, affected_groups, incomplete_files }
+        let idle_records = records.iter().filter(|(_, record)| record.get_recode().is_none());
+        let generations = idle_records.map(|(file, record)| (*file, record.generation)).collect();
+        Self {
+            objects,
+            generations,
+            stopped,
+            unavailable_objects,
+            undecodable_files,
+            affected_groups,
+            incomplete_files,
+        }
     }
 
     /// Derives the expectations for the files that an automatic repack has changed from `snapshots`, which are from before
@@ -198,7 +219,10 @@ impl Outage {
         let servers: BTreeMap<_, _> =
             stopped.flat_map(|server| server.targets.iter().map(|target| (target.id, server.id))).collect();
         for (&file, latest) in &snapshots[1].records {
-            if latest.list_current_objects().all(|object| self.objects.contains(&object.id)) {
+            let is_recoded = |generation| snapshots[1].recode_generations.get(&file) >= Some(generation);
+            if latest.list_current_objects().all(|object| self.objects.contains(&object.id))
+                && !self.generations.get(&file).is_none_or(is_recoded)
+            {
                 continue;
             }
             self.incomplete_files.insert(file);

@@ -10,29 +10,33 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use stripefs_coding::{ReadError, ShardAccess, SliceError};
+use stripefs_coding::{ShardAccess, SliceError};
 use stripefs_engine::{Store, StoreError};
 use stripefs_flow::Flow;
-use stripefs_layout::{MIB, ReplicaId, Version, intersect_ranges, subtract_ranges};
+use stripefs_layout::{GIB, MIB, ReplicaId, Version, intersect_ranges, subtract_ranges};
 use stripefs_protocol::Payload;
-use stripefs_protocol::coding::Content;
+use stripefs_protocol::coding::{Content, Reference};
 use stripefs_protocol::recode::{RecodeObject, RecodeStatus};
 use stripefs_protocol::storage::{ReadResponse, StorageError};
 use stripefs_replication::{RecodeRequest, RequestKind};
 use tokio::sync::{Semaphore, oneshot};
 
 use self::plan::{Segment, find_data_count, list_retired_ranges, plan_segments};
-use crate::references::{convert_read_error, free_codeword};
+use crate::references::{convert_read_error, free_codewords};
 use crate::target::Target;
 
 /// Adjacent segments are read and written together, so that the shards' disks see long runs.
 const MAX_RUNNING_BYTES: u64 = 8 * MIB;
 const MAX_RUNNING_SEGMENT_COUNT: usize = 64;
+/// What a shard can receive until the usual frees follow. With less space, a primary rewrites one segment at a time, and
+/// frees its old codewords at once.
+const AMPLE_BYTES: u64 = GIB;
 
 /// The result of an attempt to rewrite a range. An error ends the call instead.
 enum Outcome {
-    Committed,
-    /// The range has changed, or cannot be read now.
+    /// It is committed, or a write has refused it.
+    Decided,
+    /// The range cannot be read or stored now.
     Skipped,
     Lost(Range<u64>),
 }
@@ -79,7 +83,28 @@ fn read_data_range(
     Ok((output.is_complete && response.get_length() == range.end - range.start).then_some(response))
 }
 
+/// Returns the unshared codewords of `response` whose bytes all lie within the file range `range`.
+fn list_covered_codewords(range: &Range<u64>, response: &ReadResponse) -> Vec<Arc<Reference>> {
+    let covered = response.references.iter().filter(|(offset, slice)| {
+        let start = offset.checked_sub(slice.range.start.into()).filter(|start| *start >= range.start);
+        !slice.reference.is_shared
+            && start.is_some_and(|start| start + u64::from(slice.reference.length) <= range.end)
+    });
+    let mut references = Vec::from_iter(covered.map(|(_, slice)| slice.reference.clone()));
+    references.dedup_by_key(|reference| reference.codeword);
+    references
+}
+
 impl Recoder {
+    /// Whole copies must leave the space that references need.
+    fn has_inline_space(&self) -> bool {
+        self.target.get_unreserved_bytes() > self.target.get_reference_margin()
+    }
+
+    fn has_ample_space(&self) -> bool {
+        self.target.node.shard_client.has_available_bytes(&self.call.groups, AMPLE_BYTES)
+    }
+
     async fn read_index<T: Send + 'static>(
         &self,
         read: impl FnOnce(&dyn Store, &RecodeObject) -> Result<T, StoreError> + Send + 'static,
@@ -124,7 +149,8 @@ impl Recoder {
         let deadline = runtime.get_boot_time() + self.call.duration;
         let visit_segment = |index: usize| async move {
             let segment = &segments[index];
-            let size = (segment.range.end - segment.range.start).min(MAX_RUNNING_BYTES);
+            let length = segment.range.end - segment.range.start;
+            let size = if self.has_ample_space() { length.min(MAX_RUNNING_BYTES) } else { MAX_RUNNING_BYTES };
             let _permit = window.acquire_many(size as u32).await.ok()?;
             if runtime.get_boot_time() > deadline {
                 return None;
@@ -143,12 +169,12 @@ impl Recoder {
     /// Returns the lost ranges of `segment`.
     async fn rewrite_segment(&self, segment: &Segment) -> Result<Vec<Range<u64>>, StorageError> {
         let (is_required, mut lost_ranges) = (!segment.retired_ranges.is_empty(), Vec::new());
-        if let Outcome::Committed =
+        if let Outcome::Decided =
             self.rewrite_range(&segment.range, segment.inline_bytes, is_required).await?
         {
             return Ok(lost_ranges);
         }
-        // A range that programs overwrite continuously, or a lost one, must not keep its neighbours in a frozen group.
+        // A lost codeword must not keep its neighbours in a frozen group.
         for range in &segment.retired_ranges {
             let listed_range = range.clone();
             let remaining =
@@ -169,64 +195,73 @@ impl Recoder {
         is_required: bool,
     ) -> Result<Outcome, StorageError> {
         let watch = self.watch_range(range.clone()).await?;
-        let data = match self.read_data(range, inline_bytes).await? {
+        let Some(response) = self.read_extents(range, inline_bytes).await? else {
+            return Ok(Outcome::Skipped);
+        };
+        let data = match self.read_codewords(range.start, &response).await {
             Ok(data) => data,
             Err(outcome) => return Ok(outcome),
         };
+        // Programs may overwrite some bytes of the range continuously.
+        let fallback = (is_required && self.call.is_repeated && self.has_inline_space())
+            .then(|| Payload::new(data.clone()));
         let Some(data) = self.store_data(data, is_required).await? else { return Ok(Outcome::Skipped) };
-        let result = self
-            .submit_request(RecodeRequest::Write { offset: range.start, data: data.clone(), watch })
-            .await;
-        // After any other error, a later epoch may commit the reference.
-        if let (
-            Err(StorageError::RangeConflict(_) | StorageError::StaleGeneration { .. }),
-            Content::Reference(slice),
-        ) = (&result, &data)
-        {
-            free_codeword(&self.target.node, self.call.object, &self.call.groups, &slice.reference).await;
-        }
+        let request = RecodeRequest::Write { offset: range.start, data: data.clone(), fallback, watch };
+        let result = self.submit_request(request).await;
+        let dead = match (&result, data) {
+            // The usual frees follow seconds later, which spares readers a second request.
+            (Ok(()), _) if !self.has_ample_space() => list_covered_codewords(range, &response),
+            // After any other error, a later epoch may commit the reference.
+            (
+                Err(StorageError::RangeConflict(_) | StorageError::StaleGeneration { .. }),
+                Content::Reference(slice),
+            ) => {
+                vec![slice.reference]
+            }
+            _ => Vec::new(),
+        };
+        free_codewords(&self.target.node, self.call.object, &self.call.groups, &dead).await;
         match result {
-            Err(StorageError::RangeConflict(_)) => Ok(Outcome::Skipped),
-            result => result.map(|()| Outcome::Committed),
+            Err(StorageError::RangeConflict(_)) => Ok(Outcome::Decided),
+            result => result.map(|()| Outcome::Decided),
         }
     }
 
-    async fn read_data(
+    /// Returns `None` if `range` has changed since it was planned, or the disk cannot read it.
+    async fn read_extents(
         &self,
         range: &Range<u64>,
         inline_bytes: u64,
-    ) -> Result<Result<Bytes, Outcome>, StorageError> {
+    ) -> Result<Option<ReadResponse>, StorageError> {
         let (target, replica) = (&self.target, self.call.primary.replica);
-        let ((sender, receiver), store, read_range) =
-            (oneshot::channel(), target.store.clone(), range.clone());
-        let read = move || drop(sender.send(read_data_range(&*store, replica, read_range)));
+        let ((sender, receiver), store, range) = (oneshot::channel(), target.store.clone(), range.clone());
+        let read = move || drop(sender.send(read_data_range(&*store, replica, range)));
         match inline_bytes {
             0 => target.reads.submit_read(read),
             size => target.submit_data_read(Flow::new(self.call.priority, replica.0), size, read),
         }
-        let response = match receiver.await.map_err(|_| StorageError::TargetOffline(target.id))? {
-            Ok(Some(response)) => response,
-            Ok(None) => return Ok(Err(Outcome::Skipped)),
+        match receiver.await.map_err(|_| StorageError::TargetOffline(target.id))? {
             Err(StoreError::Corrupt { .. }) => {
                 target.damage.add_replica(replica);
-                return Ok(Err(Outcome::Skipped));
+                Ok(None)
             }
-            Err(error) => return Err(target.convert_error(error)),
-        };
-        let (node, access) = (&target.node, self.access_shards());
+            result => result.map_err(|error| target.convert_error(error)),
+        }
+    }
+
+    async fn read_codewords(&self, offset: u64, response: &ReadResponse) -> Result<Bytes, Outcome> {
+        let (node, access) = (&self.target.node, self.access_shards());
         let SliceError { range, codeword, error } =
-            match node.shard_client.read_response(access, range.start, &response).await {
-                Ok(data) => return Ok(Ok(data.into_bytes())),
+            match node.shard_client.read_response(access, offset, response).await {
+                Ok(data) => return Ok(data.into_bytes()),
                 Err(error) => error,
             };
         let failed = response.references.iter().find(|(_, slice)| slice.reference.codeword == codeword);
-        let Some((_, slice)) = failed.filter(|_| error != ReadError::Unavailable) else {
-            return Ok(Err(Outcome::Skipped));
-        };
-        Ok(Err(match convert_read_error(node, access, (range, &slice.reference), error).await {
+        let (_, slice) = failed.ok_or(Outcome::Skipped)?;
+        Err(match convert_read_error(node, access, (range, &slice.reference), error).await {
             StorageError::BackingLost { range, .. } => Outcome::Lost(range),
             _ => Outcome::Skipped,
-        }))
+        })
     }
 
     /// Returns `None` if `data` stays as it is stored.
@@ -240,8 +275,7 @@ impl Recoder {
                 None => {}
             }
         }
-        // Whole copies must leave the space that references need.
-        if self.target.get_unreserved_bytes() <= self.target.get_reference_margin() {
+        if !self.has_inline_space() {
             return if is_required { Err(StorageError::NoSpace) } else { Ok(None) };
         }
         Ok(Some(Payload::new(data).into()))

@@ -114,15 +114,20 @@ fn select_dead_codewords(
     Ok(dead)
 }
 
-/// Frees a codeword that no mutation has referred to, and none will.
-pub(crate) async fn free_codeword(
+/// Frees codewords that no committed extent refers to, and none will.
+pub(crate) async fn free_codewords(
     node: &Node,
     object: ObjectId,
     groups: &[CodingGroup],
-    reference: &Reference,
+    dead: &[Arc<Reference>],
 ) {
     let mut keys = KeysByLocation::new();
-    add_fragments(&mut keys, object, groups, [(reference, 0..reference.length)]);
+    add_fragments(
+        &mut keys,
+        object,
+        groups,
+        dead.iter().map(|reference| (&**reference, 0..reference.length)),
+    );
     send_frees(node, keys).await;
 }
 

@@ -7,7 +7,7 @@ mod verify;
 
 use std::ops::Range;
 
-pub(crate) use frees::{free_codeword, run_frees};
+pub(crate) use frees::{free_codewords, run_frees};
 pub(crate) use inline_buffer::InlineBuffer;
 pub(crate) use loss::convert_read_error;
 use stripefs_engine::{Store, StoreError};

@@ -128,8 +128,10 @@ async fn an_old_file_is_repacked_once_unless_its_user_chose_whole_copies() {
         let attributes = setup.client.stat_path(ROOT, "/file").await.unwrap();
         sleep_seconds(REPACK_AGE_SECONDS).await;
         assert_eq!(setup.count_stored_bytes(), old_bytes, "records of {record_length} bytes");
-        let new_object_count = if old_bytes < sealed_bytes { 3 } else { 0 };
-        assert_eq!(setup.get_first_object().await.0 - first_object.0, new_object_count);
+        let generation = setup.get_grant().await.capability.generation;
+        sleep_seconds(2 * REPACK_AGE_SECONDS).await;
+        assert_eq!(setup.get_grant().await.capability.generation, generation, "another repack has run");
+        assert_eq!(setup.get_first_object().await, first_object);
         assert_eq!(setup.client.stat_path(ROOT, "/file").await.unwrap(), attributes);
         setup.assert_content(&content).await;
     }

@@ -4,6 +4,7 @@ mod background_admission;
 mod migration;
 mod placement;
 mod read_errors;
+mod recode;
 mod repair;
 mod repair_priority;
 mod slow_destinations;

@@ -128,7 +128,7 @@ async fn a_fill_that_fails_holds_no_slot_that_the_repair_of_another_file_needs()
     files[3].assert_content().await;
 }
 
-async fn create_released_file(setup: &Setup, path: &str) -> CodedFile {
+pub(super) async fn create_released_file(setup: &Setup, path: &str) -> CodedFile {
     let file = setup.create_named_file(path, Coding::Automatic, Placement::default()).await;
     let administration = setup.client.get_administration();
     for action in [ArchiveAction::Archive, ArchiveAction::Release] {

@@ -50,6 +50,47 @@ async fn partial_overwrites_of_codewords_succeed_and_return_the_headroom() {
     }
 }
 
+/// Writes the same records again in short calls, each of which stores whole copies.
+async fn overwrite_inline(file: &File, size: u64) {
+    for offset in (0..size).step_by(UNIT as usize / 8) {
+        let data = create_data(get_record_value(offset / RECORD_BYTES), UNIT / 8);
+        assert_eq!(file.write_at(offset, data).await, Ok(()), "offset {offset}");
+    }
+    assert_records(file, size).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_overwrites_of_a_file_that_is_larger_than_the_free_space_succeed() {
+    let (setup, size) = (Setup::start([16; 7]).await, 64 * MIB);
+    let id = setup.write_files(1, 7, size).await[0];
+    overwrite_inline(&setup.client.open_file(ROOT, id, 6).await.unwrap(), size).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_overwrites_succeed_while_a_server_is_stopped() {
+    let (setup, size) = (Setup::start([16; 7]).await, 3 * MIB);
+    let ids = setup.write_files(setup.get_available_bytes().await * 89 / 100 / size, 7, size).await;
+    assert_eq!(setup.list_stop_blockers(0).await, []);
+    setup.stop_server(0).await;
+    for id in ids {
+        let file = setup.client.open_file(ROOT, id, 6).await.unwrap();
+        overwrite_inline(&file, size).await;
+        file.close().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_larger_than_the_free_space_is_rebuilt_with_a_narrower_code() {
+    let setup = Setup::start([16; 6]).await;
+    let size = setup.get_available_bytes().await * 95 / 100 / RECORD_BYTES * RECORD_BYTES;
+    let id = setup.write_files(1, 6, size).await[0];
+    setup.stop_server(0).await;
+    sleep_seconds(400).await;
+    assert_eq!(setup.count_degraded_objects().await, 0, "{:?}", setup.list_stored_bytes());
+    setup.stop_server(1).await;
+    assert_records(&setup.client.open_file(ROOT, id, 4).await.unwrap(), size).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_nearly_full_pool_rebuilds_a_server_with_a_narrower_code_or_on_smaller_servers() {
     for (setup, percent) in

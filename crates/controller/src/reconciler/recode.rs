@@ -1,0 +1,400 @@
+//! Admits a repack that runs in place, keeps its primaries rewriting, and ends it.
+
+use std::time::Duration;
+
+use stripefs_controller_state::command::file::FileChange;
+use stripefs_controller_state::command::pause::find_pause;
+use stripefs_controller_state::migration::MigrationChange;
+use stripefs_controller_state::migration::recode::RecodeChange;
+use stripefs_controller_state::migration::selection::{Decision, Operation};
+use stripefs_controller_state::record::rebalance::scale_bytes;
+use stripefs_controller_state::record::{
+    FileRecord, MigrationIntent, MigrationKind, ObjectHealth, ObjectRecord, RepackCause, RunningMigration,
+    SealState, SyncReason,
+};
+use stripefs_layout::{BootTime, Epoch, MigrationId, TargetId};
+use stripefs_planning::cluster::HeadroomUse;
+use stripefs_planning::hash::hash_pair;
+use stripefs_planning::recode::{estimate_running_recode, is_recoded_in_place, plan_recode};
+use stripefs_planning::restripe::RestripeBlocker;
+use stripefs_planning::shard_repairs::needs_relocation;
+use stripefs_planning::space::Reservations;
+use stripefs_protocol::defect::CodingDefect;
+use stripefs_protocol::metadata::WaitReason;
+use stripefs_protocol::recode::{RecodeObject, RecodeStatus};
+use stripefs_protocol::storage::{CopyPriority, StorageError};
+use stripefs_rpc::CallError;
+
+use super::admission::{WorkKind, build_request};
+use super::fill::{CALL_DURATION, CODED_FILL_TIMEOUT, INLINE_PERIOD};
+use super::restripe::FILL_STALL_TIMEOUT;
+use super::{Backoff, CallResult, Event, Reconciler, Step};
+use crate::routes::describe_groups;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const LOST_RANGE_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct RecodeState {
+    /// The running recode at the previous step.
+    id: Option<MigrationId>,
+    /// What the last plan needs.
+    pub reservations: Reservations,
+    pub headroom_use: HeadroomUse,
+}
+
+/// One object's part of the running recode. Each epoch starts with a new one, so its history proves its own end.
+#[derive(Default)]
+pub struct ObjectRecode {
+    is_in_flight: bool,
+    /// Of the next call.
+    offset: u64,
+    /// The highest `offset` so far.
+    visited_offset: u64,
+    /// Where the next pass starts, because this one has left data in a retired group.
+    first_skipped_offset: Option<u64>,
+    is_repeated: bool,
+    is_finished: bool,
+    backoff: Backoff,
+    /// Since when no call has advanced without skipping data, and why.
+    stall: Option<(BootTime, String)>,
+    /// The first of the consecutive calls that have found no usable shards.
+    failure_start: Option<BootTime>,
+    /// Until then the calls permit inline data.
+    inline_end: BootTime,
+}
+
+impl Step<'_> {
+    /// Returns the cause of `intent` if it is a repack that runs in place. Cluster version 4 restripes instead.
+    pub(super) fn find_recode_cause(&self, intent: &MigrationIntent) -> Option<RepackCause> {
+        let MigrationKind::Repack { cause, .. } = intent.kind else { return None };
+        (self.is_version_current && is_recoded_in_place(self.cluster, self.record, cause)).then_some(cause)
+    }
+
+    fn can_recode_object(&self, object: &ObjectRecord) -> bool {
+        let primary = object.get_primary();
+        object.is_activated
+            && !object.write_set.is_read_only()
+            && primary.is_complete
+            && self.cluster.is_available(primary.target)
+    }
+
+    /// Returns whether the file regains its redundancy only with the end of a recode.
+    fn is_recode_a_repair(&self, intent: &MigrationIntent) -> bool {
+        intent.is_urgent_repack() && needs_relocation(self.cluster, self.record)
+    }
+
+    fn get_recode_priority(&self, intent: &MigrationIntent) -> CopyPriority {
+        if self.is_recode_a_repair(intent) { CopyPriority::Repair } else { intent.get_priority() }
+    }
+}
+
+impl Reconciler {
+    pub(super) fn track_recode(&mut self, record: &FileRecord) {
+        let id = record.get_recode().map(|recode| recode.id);
+        if std::mem::replace(&mut self.recode.id, id) != id {
+            self.objects.values_mut().for_each(|tracker| tracker.recode = ObjectRecode::default());
+            self.status.recode_progress = id.map(|id| (id, Default::default()));
+            if id.is_none() {
+                self.admissions.release_slots(WorkKind::Recode);
+            }
+        }
+    }
+
+    /// An object that is lost or partial needs no rewrite, but its disks may return with references to a retired group.
+    fn list_unrecoded_objects<'a>(&self, record: &'a FileRecord) -> Vec<&'a ObjectRecord> {
+        let is_done = |object: &ObjectRecord| {
+            self.objects[&object.id].recode.is_finished
+                || (object.damage.health != ObjectHealth::Intact && !record.has_retired_groups())
+        };
+        record.list_current_objects().filter(|object| !is_done(object)).collect()
+    }
+
+    /// Returns the numerator and the denominator of the part of the file that the running recode has not visited.
+    fn estimate_unvisited_part(&self, record: &FileRecord) -> (u64, u64) {
+        let (size, _) = self.estimate_sizes(record);
+        let objects = record.list_current_objects().filter_map(|object| self.objects.get(&object.id));
+        let (sum, count) = objects.fold((0_u128, 0), |(sum, count), tracker| {
+            (sum + u128::from(size.saturating_sub(tracker.recode.visited_offset)), count + 1)
+        });
+        (sum.checked_div(count).unwrap_or(0) as u64, size.max(1))
+    }
+
+    pub(super) fn compute_recode_reservations(&self, record: &FileRecord) -> Reservations {
+        match record.get_recode() {
+            Some(_) => {
+                estimate_running_recode(record, &self.space.sizes, self.estimate_unvisited_part(record))
+            }
+            None => Reservations::default(),
+        }
+    }
+
+    /// `step.changes` must be empty.
+    pub(super) fn plan_recode(&mut self, step: &mut Step) {
+        let record = step.record;
+        if let Some((id, intent, cause)) = find_ready_recode(step) {
+            let wait_reason = self.plan_recode_begin(step, id, &intent, cause);
+            return self.status.set_wait_reason(WorkKind::Recode, wait_reason);
+        }
+        let Some(recode) = record.get_recode() else {
+            self.status.set_wait_reason(WorkKind::Recode, None);
+            return self.admissions.release_slots(WorkKind::Recode);
+        };
+        let is_any_finished = self.objects.values().any(|tracker| tracker.recode.is_finished);
+        if record.is_recode_closed() {
+            let coded_bytes = self.sum_sealed_coded_bytes(record);
+            step.changes.push(FileChange::Recode(RecodeChange::Finish { coded_bytes }));
+        } else if recode.swap_generation.is_none()
+            && (self.list_unrecoded_objects(record).is_empty()
+                || (CodingDefect::FinishPartialRecode.is_injected() && is_any_finished))
+        {
+            step.changes.push(FileChange::Recode(RecodeChange::Close));
+        }
+    }
+
+    /// Returns `None` unless the file is sealed, and every primary has reported its last state.
+    fn sum_sealed_coded_bytes(&self, record: &FileRecord) -> Option<u64> {
+        let sizes = record.list_current_objects().map(|object| {
+            let state = &self.objects[&object.id].configure;
+            let (generation, status) = state.status.as_ref().filter(|_| state.is_primary_complete)?;
+            (*generation == record.generation).then_some(status.coded_bytes)
+        });
+        sizes
+            .sum::<Option<u64>>()
+            .filter(|_| record.seal_state == SealState::Sealed && record.backing.is_none())
+    }
+
+    fn plan_recode_begin(
+        &mut self,
+        step: &mut Step,
+        id: MigrationId,
+        intent: &MigrationIntent,
+        cause: RepackCause,
+    ) -> Option<WaitReason> {
+        let record = step.record;
+        if step.awaits_space_account() || !self.measure_objects(step) {
+            return None;
+        }
+        let (sizes, seed) = ((record, &self.space.sizes), hash_pair(self.seed, id.0));
+        let result = match cause {
+            RepackCause::Drain if !step.needs_narrower_groups() => {
+                Err(RestripeBlocker::Abort("the drain was cancelled, or no longer needs a repack".into()))
+            }
+            _ => plan_recode(step.cluster, sizes, cause, self.estimate_sizes(record).0, seed),
+        };
+        let plan = match result {
+            Ok(plan) => plan,
+            Err(blocker) => {
+                if record.get_recode().is_none() {
+                    self.admissions.release_slots(WorkKind::Recode);
+                }
+                let RestripeBlocker::Abort(reason) = blocker else {
+                    step.is_due(step.now + POLL_INTERVAL);
+                    return Some(WaitReason::NoSpace);
+                };
+                tracing::warn!(file = %step.file, migration = %id, reason, "aborting a repack");
+                step.changes.push(FileChange::Migration(MigrationChange::Abort { id, reason }));
+                return None;
+            }
+        };
+        // The recode that this one replaces may hold the slots, or wait for them.
+        if record.get_recode().is_none() {
+            let new_targets = plan.groups.iter().flat_map(|plan| plan.groups.concat()).collect();
+            if let Some(reason) = self.admit_recode(step, intent, new_targets) {
+                return Some(reason);
+            }
+        }
+        (self.recode.reservations, self.recode.headroom_use) = (plan.reservations, plan.headroom_use);
+        step.changes.push(FileChange::Recode(RecodeChange::Begin { id, groups: plan.groups }));
+        None
+    }
+
+    /// Returns `None` once the recode has slots on its primaries, its shards and `new_targets`.
+    fn admit_recode(
+        &mut self,
+        step: &mut Step,
+        intent: &MigrationIntent,
+        new_targets: Vec<TargetId>,
+    ) -> Option<WaitReason> {
+        let (record, priority) = (step.record, step.get_recode_priority(intent));
+        if self.admissions.needs_request(WorkKind::Recode, priority) {
+            let primaries = record.list_current_objects().map(|object| object.get_primary().target);
+            let shards =
+                record.list_groups(false).flat_map(|group| &group.shards).map(|shard| shard.location.target);
+            let targets = primaries
+                .chain(shards)
+                .chain(new_targets)
+                .filter(|&target| step.cluster.is_reachable(target));
+            let request = build_request(record, priority, targets);
+            self.admissions.request_slots(step, WorkKind::Recode, request);
+        }
+        self.admissions.get_wait_reason(WorkKind::Recode)
+    }
+
+    pub(super) fn start_recode_calls(&mut self, step: &mut Step) {
+        let record = step.record;
+        let Some(recode) = record.get_recode() else { return };
+        let ((unvisited_size, size), (_, total_bytes)) =
+            (self.estimate_unvisited_part(record), self.estimate_sizes(record));
+        if let Some((_, meter)) = &mut self.status.recode_progress {
+            meter.record_bytes(
+                step.now,
+                total_bytes - scale_bytes(total_bytes, unvisited_size, size),
+                total_bytes,
+            );
+        }
+        let wait_reason = self.continue_recode(step, recode);
+        if let Some(WaitReason::Retry(reason)) = &wait_reason
+            && step.is_recode_a_repair(&recode.intent)
+        {
+            step.report_repair_blocker(reason);
+        }
+        self.status.set_wait_reason(WorkKind::Recode, wait_reason);
+    }
+
+    fn continue_recode(&mut self, step: &mut Step, recode: &RunningMigration) -> Option<WaitReason> {
+        let (record, now) = (step.record, step.now);
+        let pause = find_pause(&recode.intent, step.are_migrations_paused);
+        let pause = pause.filter(|_| !step.is_recode_a_repair(&recode.intent));
+        if pause.is_some() || recode.swap_generation.is_some() {
+            self.admissions.release_slots(WorkKind::Recode);
+            step.is_due(now + POLL_INTERVAL);
+            return pause;
+        }
+        let (objects, blocked): (Vec<_>, Vec<_>) = self
+            .list_unrecoded_objects(record)
+            .into_iter()
+            .partition(|object| step.can_recode_object(object));
+        let mut wait_reason = blocked.first().map(|object| {
+            step.is_due(now + POLL_INTERVAL);
+            WaitReason::Retry(format!("object {} has no complete primary that takes writes", object.id))
+        });
+        let find_stall = |state: &ObjectRecode| {
+            state
+                .stall
+                .clone()
+                .filter(|(time, _)| now - *time >= FILL_STALL_TIMEOUT)
+                .map(|(_, reason)| reason)
+        };
+        // A recode that only retries delays no other file.
+        if objects.iter().all(|object| find_stall(&self.objects[&object.id].recode).is_some()) {
+            self.admissions.release_slots(WorkKind::Recode);
+        } else {
+            wait_reason = self.admit_recode(step, &recode.intent, Vec::new()).or(wait_reason);
+        }
+        let mut open_shards = record.list_open_groups().flat_map(|group| &group.shards);
+        let awaits_shards = open_shards.any(|shard| {
+            shard.sync == Some(SyncReason::Creation) && self.shards.trackers[&shard.id].is_answer_expected()
+        });
+        let is_admitted = self.admissions.is_admitted(WorkKind::Recode);
+        for object in objects {
+            let tracker = self.get_tracker(object);
+            let state = &mut tracker.recode;
+            let stall = find_stall(state);
+            let may_run = is_admitted || stall.is_some();
+            wait_reason = wait_reason.or(stall.map(WaitReason::Retry));
+            let committed_generation =
+                tracker.configure.get_committed_generation().max(record.confirmed_generation);
+            if !may_run
+                || awaits_shards
+                || state.is_in_flight
+                || committed_generation < record.generation
+                || !step.is_due(state.backoff.next_attempt)
+            {
+                continue;
+            }
+            state.is_in_flight = true;
+            if state.failure_start.is_some_and(|start| now - start >= CODED_FILL_TIMEOUT) {
+                state.inline_end = now + INLINE_PERIOD;
+            }
+            let (id, epoch, primary) =
+                (recode.id, object.get_epoch(), step.cluster.get_location(object.get_primary()));
+            let call = RecodeObject {
+                primary,
+                object: object.id,
+                stripe: object.stripe,
+                epoch,
+                generation: record.generation,
+                groups: describe_groups(step.cluster, record),
+                offset: state.offset,
+                priority: step.get_recode_priority(&recode.intent),
+                duration: CALL_DURATION,
+                permits_inline: now < state.inline_end,
+                is_repeated: state.is_repeated,
+            };
+            let object = object.id;
+            step.call_storage(primary.address, call, move |result| Event::Recode {
+                object,
+                call: (id, epoch),
+                result,
+            });
+        }
+        wait_reason
+    }
+
+    pub(super) fn handle_recode_result(
+        &mut self,
+        object: &ObjectRecord,
+        (id, epoch): (MigrationId, Epoch),
+        result: CallResult<RecodeStatus>,
+        now: BootTime,
+    ) {
+        if (self.recode.id, object.get_epoch()) != (Some(id), epoch) {
+            return;
+        }
+        let tracker = self.objects.entry(object.id).or_default();
+        let state = &mut tracker.recode;
+        state.is_in_flight = false;
+        let stall_time = state.stall.take().map_or(now, |(time, _)| time);
+        let status = match result {
+            Ok(status) => status,
+            Err(error) => {
+                tracing::debug!(file = %self.file, object = %object.id, %error, "cannot recode");
+                state.stall = Some((stall_time, format!("object {}: {error}", object.id)));
+                state.backoff.record_failure(now);
+                if let CallError::Service(StorageError::NotReady) = error {
+                    state.failure_start.get_or_insert(now);
+                }
+                // The answer to a `Configure` shows what the primary lacks.
+                tracker.configure.is_requested = true;
+                return;
+            }
+        };
+        state.failure_start = None;
+        state.visited_offset = state.visited_offset.max(status.next_offset.unwrap_or(u64::MAX));
+        state.first_skipped_offset = state.first_skipped_offset.or(status.first_skipped_offset);
+        if status.first_skipped_offset.is_none() {
+            state.backoff = Backoff::default();
+        } else {
+            state.stall = Some((
+                stall_time,
+                format!("some bytes of object {} cannot be read or keep changing", object.id),
+            ));
+        }
+        match (status.next_offset, state.first_skipped_offset) {
+            (Some(offset), _) => state.offset = offset,
+            (None, None) => state.is_finished = true,
+            (None, Some(offset)) => {
+                (state.offset, state.first_skipped_offset, state.is_repeated) = (offset, None, true);
+                state.backoff.record_failure(now);
+                if !object.damage.is_empty() {
+                    state.backoff.next_attempt = now + LOST_RANGE_RETRY_DELAY;
+                }
+            }
+        }
+        status.lost_ranges.into_iter().for_each(|range| tracker.damage.add_range(range));
+    }
+}
+
+/// Returns the first queued migration if it is a recode that may begin. It replaces a running one that a drain or a
+/// repair would otherwise have to wait for.
+fn find_ready_recode(step: &Step) -> Option<(MigrationId, MigrationIntent, RepackCause)> {
+    let (record, (id, intent)) = (step.record, step.first_queued_migration.clone()?);
+    let cause = step.find_recode_cause(&intent)?;
+    let replaces_recode =
+        intent.is_urgent_repack() && (!record.has_retired_groups() || step.needs_narrower_groups());
+    let is_ready = (record.get_recode().is_none() || replaces_recode)
+        && step.decide_operation(Operation::Recode) == Decision::Run
+        && record.objects.iter().all(|object| !object.write_set.is_read_only());
+    is_ready.then_some((id, intent, cause))
+}

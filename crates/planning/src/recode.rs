@@ -1,0 +1,179 @@
+//! Chooses the code and the groups of a repack that runs in place, and estimates its space.
+
+use stripefs_controller_state::command::shard::GroupPlan;
+use stripefs_controller_state::record::rebalance::scale_bytes;
+use stripefs_controller_state::record::{FileRecord, GroupRecord, RepackCause, compute_coded_size};
+use stripefs_layout::{Geometry, Placement, TargetId};
+
+use crate::cluster::{ClusterMap, HeadroomUse};
+use crate::groups::{choose_replacement_geometry, plan_groups};
+use crate::object_sizes::ObjectSizes;
+use crate::restripe::RestripeBlocker;
+use crate::shard_moves::lacks_domains;
+use crate::space::Reservations;
+
+#[derive(Debug, Default)]
+pub struct RecodePlan {
+    /// `None` keeps the file's groups.
+    pub groups: Option<GroupPlan>,
+    pub reservations: Reservations,
+    pub headroom_use: HeadroomUse,
+}
+
+/// Returns whether one of the file's open groups has more shards than its pool has failure domains.
+pub fn needs_narrower_groups(cluster: &ClusterMap, record: &FileRecord) -> bool {
+    // Drains and repairs leave the file's list of servers if they must.
+    lacks_domains(cluster, record, &Placement { servers: Vec::new(), ..record.get_placement() })
+}
+
+/// Returns a record without objects that has the striping of `record`, and the code that suits its pool now.
+fn create_recoded_record(cluster: &ClusterMap, record: &FileRecord) -> FileRecord {
+    let striping = record.get_striping();
+    let mut recoded = FileRecord::new(&striping, record.change_time);
+    recoded.set_geometry(choose_replacement_geometry(cluster, record, &striping));
+    recoded
+}
+
+/// Returns whether a repack keeps the file's objects. One that moves them, or changes their copy count, is a restripe.
+pub fn is_recoded_in_place(cluster: &ClusterMap, record: &FileRecord, cause: RepackCause) -> bool {
+    match cause {
+        RepackCause::Garbage | RepackCause::Drain | RepackCause::Repair => true,
+        RepackCause::Age => {
+            create_recoded_record(cluster, record).get_copy_count() == record.get_copy_count()
+        }
+        RepackCause::Migration => false,
+    }
+}
+
+/// `size` is the file's last known size.
+pub fn plan_recode(
+    cluster: &ClusterMap,
+    (record, sizes): (&FileRecord, &ObjectSizes),
+    cause: RepackCause,
+    size: u64,
+    seed: u64,
+) -> Result<RecodePlan, RestripeBlocker> {
+    let mut recoded = create_recoded_record(cluster, record);
+    if recoded.get_copy_count() != record.get_copy_count() {
+        recoded.set_geometry(record.striping.geometry);
+    }
+    let is_urgent = matches!(cause, RepackCause::Drain | RepackCause::Repair);
+    let replaces_groups = match cause {
+        RepackCause::Garbage => false,
+        RepackCause::Age => {
+            recoded.striping.geometry != record.striping.geometry
+                || record.list_open_groups().next().is_none()
+        }
+        // Retired groups without a recode are from a restore of the metadata. Other causes need new codewords throughout.
+        _ => !record.has_retired_groups() || needs_narrower_groups(cluster, record),
+    };
+    if !replaces_groups {
+        return Ok(RecodePlan::default());
+    }
+    let data_bytes =
+        record.list_current_objects().map(|object| sizes.get_coded_bytes(record, object)).sum::<u64>();
+    let create_plan = |candidates: &ClusterMap| {
+        let groups = plan_groups(candidates, &recoded, size, data_bytes.max(1), seed);
+        let new_shards = (groups.geometry, &groups.groups.concat()[..]);
+        let reservations = estimate_recode((record, sizes), record.list_groups(false), new_shards, (1, 1));
+        let headroom_use = if is_urgent { HeadroomUse::OwnPools } else { HeadroomUse::Forbidden };
+        RecodePlan { groups: Some(groups), reservations, headroom_use }
+    };
+    let has_groups = |plan: &RecodePlan| plan.groups.iter().any(|plan| !plan.groups.is_empty());
+    let find_full_target = |plan: &RecodePlan| {
+        let mut growth = plan.reservations.list_unwritten_bytes();
+        growth.find(|&(target, bytes)| {
+            cluster.is_available(target) && !cluster.get_space(target).has_free_space(bytes)
+        })
+    };
+    let mut plan = create_plan(cluster);
+    // A drain or a repair must proceed, if only with whole copies.
+    if !is_urgent && !has_groups(&plan) {
+        return Err(RestripeBlocker::Abort(
+            "too few failure domains are up and active, and have space".into(),
+        ));
+    }
+    let create_blocker = |target, reason| {
+        if cluster.expects_release(target) {
+            RestripeBlocker::AwaitsSpace
+        } else {
+            RestripeBlocker::Abort(reason)
+        }
+    };
+    if let Some((target, required_bytes)) = find_full_target(&plan) {
+        // One full target must not keep the file degraded, if its groups can do without their spare.
+        let mut remaining = cluster.clone();
+        remaining.exclude_target(target);
+        plan = create_plan(&remaining);
+        if !is_urgent || !has_groups(&plan) || find_full_target(&plan).is_some() {
+            let limit_bytes = cluster.get_space(target).get_copy_limit();
+            let reason = format!(
+                "the new code needs {required_bytes} more bytes on target {target}, which has {limit_bytes}"
+            );
+            return Err(create_blocker(target, reason));
+        }
+    }
+    match cluster.find_pool_shortage(&plan.reservations, plan.headroom_use) {
+        Some(target) => {
+            Err(create_blocker(target, "the new code does not fit in its pool without the headroom".into()))
+        }
+        None => Ok(plan),
+    }
+}
+
+/// Returns how the targets' usage changes until the running recode has emptied the retired groups. `remaining` is the
+/// numerator and the denominator of the part that it has not visited.
+pub fn estimate_running_recode(
+    record: &FileRecord,
+    sizes: &ObjectSizes,
+    remaining: (u64, u64),
+) -> Reservations {
+    if !record.has_retired_groups() {
+        return Reservations::default();
+    }
+    let shards = record.list_open_groups().flat_map(|group| &group.shards);
+    let targets = Vec::from_iter(shards.map(|shard| shard.location.target));
+    let retired_groups = record.striping.groups.iter().filter(|group| group.is_retired);
+    estimate_recode((record, sizes), retired_groups, (record.striping.geometry, &targets), remaining)
+}
+
+/// Each codeword is freed soon after its replacement is stored, so only the difference counts on each target.
+fn estimate_recode<'a>(
+    (record, sizes): (&FileRecord, &ObjectSizes),
+    old_groups: impl Iterator<Item = &'a GroupRecord>,
+    (geometry, targets): (Option<Geometry>, &[TargetId]),
+    (numerator, denominator): (u64, u64),
+) -> Reservations {
+    let old_shards =
+        old_groups.flat_map(|group| group.shards.iter().map(|shard| (group.geometry, shard.location.target)));
+    let (old_shards, mut gross) = (Vec::from_iter(old_shards), Reservations::default());
+    let mut data_bytes = 0_u64;
+    for object in record.list_current_objects() {
+        let object_bytes = match old_shards.is_empty() {
+            true => sizes.get_required_bytes(record, object),
+            false => sizes.get_coded_bytes(record, object),
+        };
+        let object_bytes = scale_bytes(object_bytes, numerator, denominator);
+        data_bytes = data_bytes.saturating_add(object_bytes);
+        for copy in object.list_copies() {
+            if old_shards.is_empty() {
+                gross.add_releasable_bytes(copy.target, object_bytes);
+            }
+            if targets.is_empty() {
+                gross.add_unwritten_bytes(copy.target, object_bytes);
+            }
+        }
+    }
+    for &(geometry, target) in &old_shards {
+        gross
+            .add_releasable_bytes(target, compute_coded_size(geometry, data_bytes) / old_shards.len() as u64);
+    }
+    let coded_size = geometry.map_or(0, |geometry| compute_coded_size(geometry, data_bytes));
+    targets.iter().for_each(|&target| gross.add_unwritten_bytes(target, coded_size / targets.len() as u64));
+    let mut net = Reservations::default();
+    for (target, part) in gross.list_reservations() {
+        net.add_unwritten_bytes(target, part.unwritten_bytes.saturating_sub(part.releasable_bytes));
+        net.add_releasable_bytes(target, part.releasable_bytes.saturating_sub(part.unwritten_bytes));
+    }
+    net
+}
