@@ -290,9 +290,15 @@ pub(super) fn select_branch<'a>(
     let (merged, has_conflict) = merge_earlier_label(evidence, backup);
     // A later restore may have left this branch for the other one, whose newest objects or copy are now hidden.
     let can_hide_data = loss.can_hide_objects || disks.tier_loss.can_hide_copy(&original.record, evidence);
+    // A restore since the start of this branch has not continued it, and an unlink may have deleted the history that it chose.
+    let was_rejected = !is_chosen && branch - backup.generation.get_branch() < disks.earlier_restore_count;
     // Nothing proves that the objects of the branch have that truncate.
-    let has_diverged =
-        has_conflict || later_truncate.is_some() || has_missed_copy || has_missed_object || can_hide_data;
+    let has_diverged = was_rejected
+        || has_conflict
+        || later_truncate.is_some()
+        || has_missed_copy
+        || has_missed_object
+        || can_hide_data;
     let is_new = |object: &&FoundObject| {
         let has_branch_label = object.replicas.iter().any(|(_, _, found)| found.label.content.is_empty());
         object.component.is_new && object.get_newest_history().is_none() && !has_branch_label
