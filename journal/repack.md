@@ -4,6 +4,8 @@
 periodic scan starts one for old files. In the test with 40 rounds of partial overwrites and killed clients, which write 53 times
 the packed size, the open file peaks at 6.8 times that size. Sealed and repacked, it stores exactly 1.25 times its data at 4+1.
 
+Automatic repacks have since become [recodes](recode.md).
+
 **Problem.** A sweep cannot free a codeword of which one byte is live, and small records stay inline.
 
 ## Decisions

@@ -14,14 +14,14 @@ delayed beyond that, so that the repack still fits. In such a pool the scan for 
 
 **Test.** `partial_overwrites_of_codewords_succeed_and_return_the_headroom`.
 
-**Cost.** In a nearly full pool, a file under small overwrites is copied again and again, by up to 32 bytes for each byte of
-expansion.
+**Cost.** In a nearly full pool, each codeword that a small overwrite has touched is rewritten.
 
 **Failed attempt.** The first version delayed writes only once the pool was 95% full. The usage lags, so a fast writer had filled
 the targets by then.
 
-**Open.** A file that is larger than the free space cannot be repacked (`large_file_overwrites_get_enospc`). That needs a primary
-that recodes ranges in place, which is a new kind of mutation, and was not built.
+**Later.** A file that was larger than the free space could not be repacked. Repacks are now [recodes](../recode.md)
+(`small_overwrites_of_a_file_that_is_larger_than_the_free_space_succeed`).
 
-The same holds while a stopped server has taken the headroom (`small_overwrites_fail_after_approved_stop`, found by a reviewing
-tester, a model). The other targets are then full before the pool counts as nearly full. No fix was tried.
+Overwrites also failed while a server was stopped (found by a reviewing tester, a model). The first guess, that the stop had taken the
+repack's space, was wrong: with recodes they still failed. No repack was queued at all, because the garbage check waited for the
+sweep of the stopped server's shard. It now omits such shards (`small_overwrites_succeed_while_a_server_is_stopped`).

@@ -18,3 +18,6 @@ tell which files have changed without it. The attempt was reverted.
 | Keep an empty replica with a last label until the stale ones are deleted | It would work, but needs a new state of replicas and of their deletion. It was not built. |
 
 **Test.** The expected failure `stale_replica_revives_unlinked_file`.
+
+**A related case, fixed.** A repeated restore keeps the replicas of the branch that it rejects. After an unlink of the file, a further restore of the same
+backup found only those, and reported the file as intact. The simulator found that. A branch that a later restore has not continued now makes its file `outdated`.
