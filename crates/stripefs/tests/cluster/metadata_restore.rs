@@ -348,6 +348,24 @@ fn the_leader_keeps_a_bounded_number_of_backups_without_keys_in_an_s3_tier() {
 }
 
 #[test]
+fn a_restore_gives_the_tier_the_fixed_or_temporary_keys_beside_its_location() {
+    for are_temporary in [false, true] {
+        let (cluster, server, mut model) = (&TestCluster::start(2, 1), S3Server::start(), Model::default());
+        model.create_file(cluster, "released", "-c 1", MIB);
+        cluster.run_command(&format!("tier configure {}", server.format_arguments()));
+        cluster.release_files("mnt/0/released");
+        cluster.run_command("metadata backup backups");
+        cluster.destroy_metadata();
+        if are_temporary {
+            server.set_session_token("session-token");
+            server.write_temporary_keys("session-token");
+        }
+        let arguments = format!("backups --tier {}", server.format_arguments().replace(" --", " --tier-"));
+        model.verify_files(cluster, &cluster.restore_metadata(&arguments, 0..2, 0));
+    }
+}
+
+#[test]
 fn a_restore_refuses_bad_input_and_changes_nothing() {
     let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
     model.create_file(cluster, "file", "-c 1", MIB);
