@@ -23,6 +23,11 @@ impl DiskCosts {
         self.append_latency.div_f64(MAX_OVERHEAD_FRACTION).min(MAX_FLUSH_INTERVAL)
     }
 
+    /// Returns what a flush saves if it only overwrites.
+    pub fn compute_append_penalty(&self) -> Duration {
+        self.append_latency.saturating_sub(self.overwrite_latency)
+    }
+
     /// Returns the bytes that the disk writes sequentially in `duration`.
     pub fn compute_transfer_bytes(&self, duration: Duration) -> u64 {
         (self.bytes_per_second as f64 * duration.as_secs_f64()) as u64

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use super::Engine;
 use super::files::File;
 use super::log::batch::BATCH_ALIGNMENT;
-use super::space::preallocation::SPARE_SEGMENT_NAME;
 use crate::DiskCosts;
 
 /// Half a rotation at 7,200 RPM. A disk with shorter flushes needs no special treatment.
@@ -48,8 +47,9 @@ fn measure_costs(file: &dyn File, sample_bytes: u64) -> io::Result<DiskCosts> {
     if append_latency < MIN_SLOW_FLUSH_DURATION {
         return Ok(DiskCosts::default());
     }
-    let overwrite_latency = measure_fastest_write(file, 0, BATCH_ALIGNMENT, LATENCY_SAMPLE_COUNT)?;
+    // Right after an append, so that each sample has the same seeks.
     let duration = measure_fastest_write(file, file.get_length()?, sample_bytes, RATE_SAMPLE_COUNT)?;
+    let overwrite_latency = measure_fastest_write(file, 0, BATCH_ALIGNMENT, LATENCY_SAMPLE_COUNT)?;
     // The difference of two noisy samples may be near zero.
     let transfer_duration = duration.saturating_sub(append_latency).max(duration / 8);
     let bytes_per_second = (sample_bytes as f64 / transfer_duration.as_secs_f64()) as u64;
@@ -69,12 +69,8 @@ impl Engine {
         if !self.space.lock().has_space_above_margin((RATE_SAMPLE_COUNT + 1) * sample_bytes) {
             return Ok(false);
         }
-        let cached_file = self.directory.create_file(SPARE_SEGMENT_NAME)?;
-        let result = self
-            .directory
-            .open_direct_file(SPARE_SEGMENT_NAME)
-            .and_then(|file| measure_costs(&*file.unwrap_or(cached_file), sample_bytes));
-        self.directory.remove_file(SPARE_SEGMENT_NAME)?;
+        let result = self.open_spare_segment().and_then(|file| measure_costs(&*file, sample_bytes));
+        self.remove_spare_segment()?;
         let costs = result?;
         if costs != DiskCosts::default() {
             tracing::info!(disk = self.disk, ?costs, "measured a disk with slow flushes");

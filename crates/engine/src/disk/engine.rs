@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use stripefs_layout::{ReplicaId, Sequence};
 
+use super::calibration::MIN_SLOW_FLUSH_DURATION;
 use super::damage::DamageLog;
 use super::erasures::ErasureQueue;
 use super::files::{Directory, File};
@@ -29,6 +30,7 @@ use super::maintenance::Signal;
 use super::monitored_files::{CallMonitor, Monitored};
 use super::scheduler::DiskScheduler;
 use super::space::account::SpaceAccount;
+use super::space::prewrite::PrewriteState;
 use super::space::reclamation::{ReadEpoch, Reclamation};
 use super::superblock::Superblock;
 use super::{DiskOptions, OpenError};
@@ -44,6 +46,8 @@ const DEFAULT_WRITE_CACHE_BYTES: u64 = 1 << 30;
 const SATURATED_FLUSH_BYTES: u64 = 2 << 20;
 const CHECKPOINT_OPERATION_COUNT: u64 = 32_768;
 const CHECKPOINT_LOG_BYTES: u64 = 2 << 30;
+/// A checkpoint takes a hard disk about as long as a full flush. So overwrites cause one for this many flushes at most.
+const CHECKPOINT_FLUSH_COUNT: u32 = 10;
 /// Changes wait when checkpoints lag this far behind, which bounds memory and replay.
 const MAX_UNINDEXED_OPERATION_COUNT: u64 = 4 * CHECKPOINT_OPERATION_COUNT;
 
@@ -57,18 +61,14 @@ pub(super) struct Limits {
     pub cached_segment_count: u64,
     /// A log segment bypasses the page cache if the mean flush of the previous one covered this much. With `None`, none does.
     pub saturated_flush_bytes: Option<u64>,
+    /// A shorter append of the log shows that the disk needs no overwrites.
+    pub min_slow_flush_duration: Duration,
 }
 
 impl Limits {
     /// Bounds the duration of a checkpoint after a large replica was deleted: 16,384 on a large target.
     pub fn get_deleted_row_limit(&self) -> usize {
         (self.segment_bytes / 4096) as usize
-    }
-    pub fn is_checkpoint_due(&self, changes: &IndexChanges) -> bool {
-        changes.is_checkpoint_requested
-            || changes.operation_count >= CHECKPOINT_OPERATION_COUNT
-            || changes.log_bytes >= CHECKPOINT_LOG_BYTES
-            || changes.usage.released_bytes >= 2 * self.segment_bytes as i64
     }
 }
 
@@ -84,6 +84,7 @@ pub(super) struct Engine {
     pub pool: SegmentPool,
     pub write_buffers: Arc<BufferPool>,
     pub is_preallocation_requested: AtomicBool,
+    pub prewrite_state: Mutex<PrewriteState>,
     pub watermark: Arc<dyn File>,
     pub durable_counter: AtomicU64,
     pub destager: Destager,
@@ -166,6 +167,7 @@ impl Engine {
                     .div_ceil(segment_bytes),
 
                 saturated_flush_bytes: allows_direct_writes.then_some(SATURATED_FLUSH_BYTES),
+                min_slow_flush_duration: MIN_SLOW_FLUSH_DURATION,
             },
             disk_costs: Mutex::default(),
             pipeline: Pipeline::new(LogWriter::new(nonce, checkpoint.counter)),
@@ -173,6 +175,7 @@ impl Engine {
             erasures: ErasureQueue::default(),
             write_buffers: Arc::default(),
             is_preallocation_requested: AtomicBool::new(false),
+            prewrite_state: Mutex::default(),
             watermark: directory.create_file(WATERMARK_NAME)?,
             durable_counter: AtomicU64::new(0),
             destager: Destager::default(),
@@ -228,6 +231,17 @@ impl Engine {
         self.write_checkpoint()?;
         self.space.get_mut().log_bytes = self.index.get_snapshot().checkpoint.log_bytes;
         self.refresh_file_system_usage()
+    }
+
+    pub fn is_checkpoint_due(&self, changes: &IndexChanges) -> bool {
+        let costs = self.get_disk_costs();
+        let min_released_bytes = costs
+            .compute_transfer_bytes(CHECKPOINT_FLUSH_COUNT * costs.compute_flush_interval())
+            .max(2 * self.limits.segment_bytes);
+        changes.is_checkpoint_requested
+            || changes.operation_count >= CHECKPOINT_OPERATION_COUNT
+            || changes.log_bytes >= CHECKPOINT_LOG_BYTES
+            || changes.usage.released_bytes >= min_released_bytes as i64
     }
 
     pub fn get_durable_counter(&self) -> u64 {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::{Condvar, Mutex};
 
@@ -46,7 +46,10 @@ impl Signal {
     pub fn wait_for_tick(&self) -> bool {
         let mut state = self.state.lock();
         if !state.is_notified && !state.is_stopping {
-            self.condition.wait_for(&mut state, TICK_INTERVAL);
+            // The ticks of all targets coincide, and with them the periodic work that delays writes.
+            let phase =
+                SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() % TICK_INTERVAL.as_nanos();
+            self.condition.wait_for(&mut state, TICK_INTERVAL - Duration::from_nanos(phase as u64));
         }
         state.is_notified = false;
         !state.is_stopping
@@ -124,7 +127,7 @@ impl Engine {
         }
         let interval = if is_idle { IDLE_CHECKPOINT_INTERVAL } else { BUSY_CHECKPOINT_INTERVAL };
         let ledger = self.ledger.lock();
-        let is_due = self.limits.is_checkpoint_due(&ledger.changes)
+        let is_due = self.is_checkpoint_due(&ledger.changes)
             || ledger.changes.first_change_time.is_some_and(|time| time.elapsed() >= interval);
         drop(ledger);
         if is_due {
@@ -165,7 +168,8 @@ impl Engine {
                 self.is_preallocation_requested.store(true, Ordering::Relaxed);
                 self.reclamation_signal.notify_thread();
             }
-            match self.run_critical_io(|| self.reclaim_space(is_idle)) {
+            // Dead segments fill the pool first, since they need no zeros.
+            match self.run_critical_io(|| Ok(self.reclaim_space(is_idle)? | self.prewrite_if_due(is_idle)?)) {
                 Ok(true) => self.reclamation_signal.notify_thread(),
                 Ok(false) => {}
                 Err(_) => break,

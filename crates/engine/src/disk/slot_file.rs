@@ -10,6 +10,7 @@ use stripefs_protocol::compute_checksum;
 use super::files::{Directory, File};
 
 const SLOT_BYTES: usize = 4096;
+const SECTOR_BYTES: usize = 512;
 const SLOT_COUNT: usize = 2;
 const CHECKSUM_BYTES: usize = 4;
 
@@ -35,6 +36,14 @@ pub(super) fn write_value(file: &dyn File, value: &impl Serialize) -> io::Result
     let (checksum, body) = slot.split_at_mut(CHECKSUM_BYTES);
     postcard::to_slice(value, body).map_err(io::Error::other)?;
     checksum.copy_from_slice(&compute_checksum(body).to_le_bytes());
+    // A change of one sector cannot tear a slot, so one flush suffices for both.
+    let differs_in_one_sector = |old: Vec<u8>| {
+        old.chunks(SLOT_BYTES).all(|old_slot| old_slot[SECTOR_BYTES..] == slot[SECTOR_BYTES..])
+    };
+    if file.read_bytes(0, SLOT_COUNT * SLOT_BYTES).is_ok_and(differs_in_one_sector) {
+        file.write_bytes(0, &slot.repeat(SLOT_COUNT))?;
+        return file.flush_data();
+    }
     for index in 0..SLOT_COUNT {
         file.write_bytes((index * SLOT_BYTES) as u64, &slot)?;
         file.flush_data()?;

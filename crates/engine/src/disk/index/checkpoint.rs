@@ -180,12 +180,18 @@ impl<'a> IndexTables<'a> {
 
 impl Engine {
     /// Returns the number of the checkpoint that will contain every change that was applied before the call.
-    pub fn request_checkpoint(&self) -> u64 {
+    pub fn schedule_checkpoint(&self) -> u64 {
         let mut ledger = self.ledger.lock();
         ledger.changes.first_change_time.get_or_insert_with(Instant::now);
-        ledger.changes.is_checkpoint_requested = true;
-        self.checkpoint_signal.notify_thread();
         ledger.totals.number + 1
+    }
+
+    /// Like [`Self::schedule_checkpoint`], but it starts at once.
+    pub fn request_checkpoint(&self) -> u64 {
+        let number = self.schedule_checkpoint();
+        self.ledger.lock().changes.is_checkpoint_requested = true;
+        self.checkpoint_signal.notify_thread();
+        number
     }
 
     /// Returns once the index durably contains every change that was applied before the call.

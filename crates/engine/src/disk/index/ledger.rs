@@ -197,7 +197,7 @@ impl Engine {
             Ok(output)
         });
         self.unindexed_operation_count.store(ledger.changes.operation_count, Ordering::Relaxed);
-        if self.limits.is_checkpoint_due(&ledger.changes) {
+        if self.is_checkpoint_due(&ledger.changes) {
             self.checkpoint_signal.notify_thread();
         }
         result.map_err(io::Error::other)

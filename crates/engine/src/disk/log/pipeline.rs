@@ -15,7 +15,7 @@ use stripefs_layout::{ReplicaId, Sequence};
 use stripefs_replication::Record;
 
 use super::batch::{Operation, Operations, write_watermark};
-use super::blob::BlobData;
+use super::blob::{BlobData, compute_blob_size};
 use super::writer::{LogWriter, WrittenBatch};
 use crate::disk::Engine;
 use crate::disk::calibration::MIN_SLOW_FLUSH_DURATION;
@@ -29,6 +29,8 @@ const MAX_BATCH_BYTES: u64 = 2 << 20;
 pub const MAX_BATCH_OPERATION_COUNT: usize = 2048;
 /// The most data that one flush covers, unless the disk's costs demand more.
 const DEFAULT_FLUSH_BYTES: u64 = 32 << 20;
+/// Enough for a reference to 10 fragments.
+const ESTIMATED_OPERATION_BYTES: u64 = 256;
 /// The batches that only the start of a flush may write.
 const GATHERED_BATCH_COUNT: usize = 4;
 /// A flush waits for queued changes for at most the previous flush's duration divided by this.
@@ -77,6 +79,8 @@ struct PipelineState {
     flush_bytes: u64,
     /// The thread that is about to flush runs the write stage.
     is_gathering: bool,
+    /// A [`DiskReservation`] waits for the running flush, and goes before the next.
+    is_disk_requested: bool,
     flush_start: Option<Instant>,
     last_flush_end: Option<Instant>,
     last_flush_duration: Duration,
@@ -138,7 +142,7 @@ impl PipelineState {
     }
 
     fn select_stage(&self, engine: &Engine) -> Option<Stage> {
-        if self.flush_start.is_none() && !self.written.is_empty() {
+        if self.flush_start.is_none() && !self.is_disk_requested && !self.written.is_empty() {
             return Some(Stage::Flush);
         }
         if self.apply_start.is_none() && !self.flushed.is_empty() {
@@ -147,13 +151,19 @@ impl PipelineState {
         (self.can_write() && self.has_operations(engine)).then_some(Stage::Write)
     }
 
-    fn take_changes(&mut self, engine: &Engine) -> Vec<QueuedOperation> {
+    /// The batch ends early if that keeps it within `overwritable_bytes`.
+    fn take_changes(&mut self, engine: &Engine, overwritable_bytes: Option<u64>) -> Vec<QueuedOperation> {
         let max_bytes = MAX_BATCH_BYTES.min(engine.limits.segment_bytes / 4);
         let mut operations = Vec::new();
         let mut batch_bytes = 0;
         while batch_bytes < max_bytes
             && operations.len() < MAX_BATCH_OPERATION_COUNT
             && self.can_take_change(engine)
+            && self.changes.peek_item().zip(overwritable_bytes).is_none_or(|(change, limit)| {
+                let overhead_bytes = (operations.len() as u64 + 1) * ESTIMATED_OPERATION_BYTES;
+                operations.is_empty()
+                    || compute_blob_size(batch_bytes + change.data_bytes) + overhead_bytes <= limit
+            })
             && let Some(change) = self.changes.pop_item()
         {
             batch_bytes += change.data_bytes;
@@ -169,6 +179,17 @@ pub struct Pipeline {
     state: Mutex<PipelineState>,
     has_work: Condvar,
     write_end: Condvar,
+    flush_end: Condvar,
+}
+
+/// Takes the place of a flush, so that the holder's writes and those of the log do not alternate.
+pub struct DiskReservation<'a>(&'a Pipeline);
+
+impl Drop for DiskReservation<'_> {
+    fn drop(&mut self) {
+        self.0.end_flush(&mut self.0.state.lock());
+        self.0.has_work.notify_one();
+    }
 }
 
 type StateGuard<'a> = MutexGuard<'a, PipelineState>;
@@ -176,7 +197,12 @@ type StateGuard<'a> = MutexGuard<'a, PipelineState>;
 impl Pipeline {
     pub fn new(writer: LogWriter) -> Self {
         let state = PipelineState { writer: Some(writer), ..PipelineState::default() };
-        Self { state: Mutex::new(state), has_work: Condvar::new(), write_end: Condvar::new() }
+        Self {
+            state: Mutex::new(state),
+            has_work: Condvar::new(),
+            write_end: Condvar::new(),
+            flush_end: Condvar::new(),
+        }
     }
 
     pub fn submit_change(&self, change: QueuedOperation) {
@@ -247,6 +273,20 @@ impl Pipeline {
         self.state.lock().last_flush_duration < MIN_OVERLAPPED_FLUSH_DURATION
     }
 
+    /// Only one thread may call this.
+    pub fn reserve_disk(&self) -> DiskReservation<'_> {
+        let mut state = self.state.lock();
+        state.is_disk_requested = true;
+        self.flush_end.wait_while(&mut state, |state| state.flush_start.is_some());
+        (state.is_disk_requested, state.flush_start) = (false, Some(Instant::now()));
+        DiskReservation(self)
+    }
+
+    fn end_flush(&self, state: &mut PipelineState) {
+        (state.flush_start, state.last_flush_end) = (None, Some(Instant::now()));
+        self.flush_end.notify_one();
+    }
+
     pub fn is_flushing(&self) -> bool {
         self.state.lock().flush_start.is_some()
     }
@@ -281,6 +321,7 @@ impl Pipeline {
                 // Both stages are free, so the first change is not admitted.
                 None if !state.changes.is_empty()
                     && state.writer.is_some()
+                    && !state.is_disk_requested
                     && state.flush_start.is_none() =>
                 {
                     self.probe_disk_if_due(engine, &mut state)
@@ -307,7 +348,7 @@ impl Pipeline {
         };
         // A failure admits the changes, which then get the error.
         _ = self.run_unlocked(engine, state, || engine.run_critical_io(probe_disk));
-        (state.flush_start, state.last_flush_end) = (None, Some(Instant::now()));
+        self.end_flush(state);
     }
 
     /// Runs `work` without the lock, after waking a thread for any other stage that should overlap it.
@@ -329,7 +370,13 @@ impl Pipeline {
         state.is_batch_requested = false;
         state.write_start = Some(Instant::now());
         let commits = mem::take(&mut state.unlogged_commits);
-        let (maintenance, queued) = (state.maintenance.pop_front(), state.take_changes(engine));
+        let (maintenance, queued) = (
+            state.maintenance.pop_front(),
+            state.take_changes(
+                engine,
+                writer.get_overwritable_bytes().filter(|_| engine.prefers_overwrites()),
+            ),
+        );
         let batch = self.run_unlocked(engine, state, || {
             let mut operations: Vec<_> =
                 commits.into_iter().map(|(id, last)| (id, Operation::Apply(Record::Commit(last)))).collect();
@@ -385,14 +432,16 @@ impl Pipeline {
             // Excludes the time that waking another thread takes.
             let start_time = Instant::now();
             let written: Vec<_> = batches.iter().filter_map(|batch| batch.written.as_ref().ok()).collect();
-            if let Err(error) = engine.run_critical_io(|| engine.flush_batches(&written)) {
+            let result = engine.run_critical_io(|| engine.flush_batches(&written));
+            engine.record_flush(&written, start_time.elapsed());
+            if let Err(error) = result {
                 batches.iter_mut().for_each(|batch| batch.written = Err(error.clone()));
             }
             start_time.elapsed()
         });
         drop(turn);
         state.flushed.append(&mut batches);
-        (state.flush_start, state.last_flush_end) = (None, Some(Instant::now()));
+        self.end_flush(state);
     }
 
     fn run_apply_stage(&self, engine: &Engine, state: &mut StateGuard<'_>) {

@@ -18,6 +18,9 @@ const MIN_PREALLOCATED_BYTES_PER_SECOND: f64 = 200e6;
 /// From this size, the page cache's allocations cost more CPU time than the rest of the request.
 const MIN_LARGE_BLOB_BYTES: usize = 64 << 10;
 
+/// The log leaves at most the segment size divided by this unused, to avoid an append to a recycled segment.
+const UNUSED_REST_DIVISOR: u64 = 32;
+
 static PADDING: [u8; BATCH_ALIGNMENT as usize] = [0; BATCH_ALIGNMENT as usize];
 
 /// The segment that the log or compaction appends to.
@@ -46,6 +49,15 @@ impl HeadSegment {
     /// Returns the offset from which nothing more is appended. The unused rest of a recycled file would be garbage.
     pub fn get_limit(&self, engine: &Engine) -> u64 {
         engine.limits.segment_bytes.max(self.recycled_length)
+    }
+
+    /// Returns whether a hard disk should write the next `length` bytes to a segment of the pool, which needs no append.
+    fn should_yield_to_pool(&self, engine: &Engine, length: u64) -> bool {
+        let rest_bytes = self.recycled_length.saturating_sub(self.end.offset);
+        rest_bytes < length
+            && rest_bytes <= engine.limits.segment_bytes / UNUSED_REST_DIVISOR
+            && engine.pool.get_segment_count() > 0
+            && engine.prefers_overwrites()
     }
 
     /// Returns whether writes have queued up behind the flushes of this segment.
@@ -96,6 +108,8 @@ pub struct WrittenBatch {
     pub file: Arc<SegmentFile>,
     /// The directory must be flushed together with `file`.
     pub is_file_new: bool,
+    /// The batch has extended `file`.
+    pub is_append: bool,
 }
 
 pub struct LogWriter {
@@ -115,6 +129,14 @@ impl LogWriter {
         self.head = None;
     }
 
+    /// Returns the bytes that the head can take without an append, unless that is none.
+    pub fn get_overwritable_bytes(&self) -> Option<u64> {
+        self.head
+            .as_ref()
+            .and_then(|head| head.recycled_length.checked_sub(head.end.offset))
+            .filter(|bytes| *bytes > 0)
+    }
+
     pub fn write_batch(
         &mut self,
         engine: &Engine,
@@ -126,10 +148,26 @@ impl LogWriter {
         {
             engine.superblock.raise_version(&*engine.directory)?;
         }
+        let mut contents = Vec::new();
+        let mut extract_data = |data: BlobData| {
+            let length = data.bytes.len() as u64;
+            contents.push(data);
+            length
+        };
+        let operations: Operations<u64> = operations
+            .into_iter()
+            .map(|(replica, operation)| (replica, operation.map_data(&mut extract_data)))
+            .collect();
+        let encoded_operations = postcard::to_stdvec(&operations).map_err(io::Error::other)?;
+        let blob_bytes: u64 = contents.iter().map(|data| compute_blob_size(data.bytes.len() as u64)).sum();
+        let length =
+            ((HEADER_BYTES + encoded_operations.len()) as u64 + blob_bytes).next_multiple_of(BATCH_ALIGNMENT);
+
         let mut is_file_new = false;
         let head = match self.head.take() {
             Some(head)
                 if head.end.offset < head.get_limit(engine)
+                    && !head.should_yield_to_pool(engine, length)
                     && engine.damage.is_log_segment_writable(head.end.segment) =>
             {
                 head
@@ -156,21 +194,6 @@ impl LogWriter {
         };
         let head = self.head.insert(head);
 
-        let mut contents = Vec::new();
-        let mut extract_data = |data: BlobData| {
-            let length = data.bytes.len() as u64;
-            contents.push(data);
-            length
-        };
-        let operations: Operations<u64> = operations
-            .into_iter()
-            .map(|(replica, operation)| (replica, operation.map_data(&mut extract_data)))
-            .collect();
-        let encoded_operations = postcard::to_stdvec(&operations).map_err(io::Error::other)?;
-        let blob_bytes: u64 = contents.iter().map(|data| compute_blob_size(data.bytes.len() as u64)).sum();
-        let length =
-            ((HEADER_BYTES + encoded_operations.len()) as u64 + blob_bytes).next_multiple_of(BATCH_ALIGNMENT);
-
         self.counter += 1;
         let header = BatchHeader {
             counter: self.counter,
@@ -191,6 +214,11 @@ impl LogWriter {
         head.append_slices(engine, slices)?;
         head.large_blob_count +=
             contents.iter().filter(|data| data.bytes.len() >= MIN_LARGE_BLOB_BYTES).count() as u64;
-        Ok(WrittenBatch { batch, file: head.file.clone(), is_file_new })
+        Ok(WrittenBatch {
+            batch,
+            file: head.file.clone(),
+            is_append: head.end.offset > head.recycled_length,
+            is_file_new,
+        })
     }
 }

@@ -14,8 +14,12 @@ const RESERVED_SEGMENT_COUNT: i64 = 8;
 const MAX_COPIED_SEGMENT_COUNT: i64 = 2;
 /// The part of the reserve that the pool leaves to the two heads, which grow unless they were recycled.
 const HEAD_GROWTH_SEGMENT_COUNT: i64 = 3;
+/// The pool also leaves room for the index to double, which takes several segments of a small target.
+const MAX_INDEX_GROWTH_BYTES: i64 = 4 << 20;
 /// Compaction takes any reclaimable segment while less than this can be written.
 const LOW_SEGMENT_COUNT: i64 = 3;
+/// A target with less space prepares no segment, and leaves the space to the log and to compaction.
+const MIN_SPARE_SPACE_SEGMENT_COUNT: i64 = 16;
 /// A write that fills the file system blocks all later changes, so writes in flight need a wide margin.
 const MAX_FILE_SYSTEM_RESERVE_BYTES: i64 = 2 << 30;
 
@@ -114,8 +118,27 @@ impl SpaceAccount {
 
     pub fn has_space_for_pool(&self) -> bool {
         let used_bytes = self.log_bytes + self.index_bytes + self.pool_bytes;
-        let growth_bytes = HEAD_GROWTH_SEGMENT_COUNT * self.segment_bytes;
+        let growth_bytes =
+            HEAD_GROWTH_SEGMENT_COUNT * self.segment_bytes + self.index_bytes.min(MAX_INDEX_GROWTH_BYTES);
         growth_bytes <= self.file_system_free_bytes.min(self.limit_bytes - used_bytes)
+    }
+
+    pub fn has_space_for_spare(&self) -> bool {
+        self.has_space_for_pool()
+            && self.get_unreserved_bytes() >= MIN_SPARE_SPACE_SEGMENT_COUNT * self.segment_bytes
+    }
+
+    /// Returns how much the log can write before it must allocate.
+    pub fn get_overwritable_bytes(&self) -> u64 {
+        (self.pool_bytes + self.get_unwritten_bytes(0)).max(0) as u64
+    }
+
+    /// Returns whether the target's files are nearly all that its file system holds, so that no other program needs the
+    /// space of its dead segments.
+    pub fn owns_file_system(&self) -> bool {
+        let used_bytes = self.file_system_bytes - self.file_system_free_bytes;
+        // The file system's metadata and its blocks for root count as used.
+        used_bytes - (self.log_bytes + self.index_bytes + self.pool_bytes) <= self.file_system_bytes / 12
     }
 
     /// True whenever a change waits for space, because only then does reclamation run until it is exhausted.

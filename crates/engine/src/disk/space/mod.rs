@@ -3,6 +3,7 @@
 pub(super) mod account;
 pub(super) mod compaction;
 pub(super) mod preallocation;
+pub(super) mod prewrite;
 pub(super) mod reclamation;
 pub(super) mod reserved_file;
 pub(super) mod usage;

@@ -12,7 +12,7 @@ use super::usage::{FULL_OCCUPANCY, MAX_RECLAIMABLE_OCCUPANCY};
 use crate::disk::Engine;
 use crate::disk::damage::{PAGE_RETRY_INTERVAL, is_transient_error};
 use crate::disk::index::IndexSnapshot;
-use crate::disk::log::segments::{FIRST_COPY_SEGMENT, get_segment_name};
+use crate::disk::log::segments::{FIRST_COPY_SEGMENT, MAX_POOL_SIZE, get_segment_name};
 
 const MAX_FREED_SEGMENT_COUNT: usize = 64;
 /// A head segment is sealed early only if that releases this much, or a quarter of a segment.
@@ -45,6 +45,8 @@ pub struct Reclamation {
     freed: BTreeMap<u64, u64>,
     /// When the compaction of each segment met a read error.
     read_error_times: BTreeMap<u64, Instant>,
+    /// Dead segments wait for room in the pool.
+    has_retained_segments: bool,
 }
 
 impl Reclamation {
@@ -54,11 +56,15 @@ impl Reclamation {
             compacted: BTreeMap::new(),
             freed: BTreeMap::new(),
             read_error_times: BTreeMap::new(),
+            has_retained_segments: false,
         }
     }
 
-    fn is_waiting_for_checkpoint(&self, index: &IndexSnapshot) -> bool {
-        !self.compacted.is_empty() || !self.freed.is_empty() || index.checkpoint.deleted_map_count > 0
+    /// Only a later checkpoint removes the rows of `freed`, which costs no space. A hard disk waits for a regular one.
+    fn is_waiting_for_checkpoint(&self, engine: &Engine) -> bool {
+        !self.compacted.is_empty()
+            || (!self.freed.is_empty() && !engine.prefers_overwrites())
+            || engine.index.get_snapshot().checkpoint.deleted_map_count > 0
     }
 
     fn observe_checkpoint(&mut self, index: &IndexSnapshot) -> io::Result<()> {
@@ -85,10 +91,9 @@ impl Engine {
         self.refresh_file_system_usage()?;
         let is_low = self.space.lock().is_low();
         let mut has_work = self.free_and_compact(state, is_idle)?;
-        if !has_work && (is_low || state.is_waiting_for_checkpoint(&self.index.get_snapshot())) {
+        if !has_work && (is_low || state.is_waiting_for_checkpoint(self)) {
             self.write_checkpoint()?;
-            has_work = self.free_and_compact(state, is_idle)?
-                || state.is_waiting_for_checkpoint(&self.index.get_snapshot());
+            has_work = self.free_and_compact(state, is_idle)? || state.is_waiting_for_checkpoint(self);
         }
         if !has_work && (is_idle || is_low) {
             has_work = self.seal_heads(state, is_idle)?;
@@ -104,15 +109,16 @@ impl Engine {
     fn free_and_compact(&self, state: &mut Reclamation, is_idle: bool) -> io::Result<bool> {
         let index = self.index.get_snapshot();
         state.observe_checkpoint(&index)?;
-        let has_freed = self.free_dead_segments(state, &index, is_idle)?;
-        self.trim_pool(is_idle)?;
+        let needs_pool = !is_idle || self.prefers_overwrites();
+        let has_freed = self.free_dead_segments(state, &index, needs_pool)?;
+        self.trim_pool(needs_pool)?;
         // Dead segments cost nothing, so they all go first.
-        Ok(has_freed || self.compact_best_segment(state, index, is_idle)?)
+        let may_compact = !has_freed && (is_idle || !state.has_retained_segments);
+        Ok(has_freed || (may_compact && self.compact_best_segment(state, index, is_idle)?))
     }
 
-    /// An idle target needs no pool.
-    fn trim_pool(&self, is_idle: bool) -> io::Result<()> {
-        while (is_idle || !self.space.lock().has_space_for_pool())
+    fn trim_pool(&self, needs_pool: bool) -> io::Result<()> {
+        while (!needs_pool || !self.space.lock().has_space_for_pool())
             && let Some(length) = self.pool.remove_last_segment()?
         {
             self.space.lock().pool_bytes -= length as i64;
@@ -136,19 +142,54 @@ impl Engine {
         }
     }
 
+    fn is_recyclable(&self, length: u64) -> bool {
+        (self.limits.segment_bytes..self.limits.segment_bytes * 3 / 2).contains(&length)
+    }
+
+    /// Returns the dead segments to recycle or delete now. On a dedicated hard disk the others stay until the pool has
+    /// room, so that the log overwrites all the space that deletions have released.
+    fn select_dead_segments(&self, state: &mut Reclamation, index: &IndexSnapshot) -> io::Result<Vec<u64>> {
+        let space = self.space.lock();
+        let may_retain = !space.is_low() && space.has_space_for_pool() && space.owns_file_system();
+        drop(space);
+        let may_retain = may_retain && self.prefers_overwrites();
+        // Each refill flushes the directory, so it waits until the pool is half empty.
+        let mut free_slot_count = Some(MAX_POOL_SIZE.saturating_sub(self.pool.get_segment_count()))
+            .filter(|count| *count >= MAX_POOL_SIZE / 2)
+            .unwrap_or(0);
+        let mut segments = Vec::new();
+        state.has_retained_segments = false;
+        for segment in index.list_dead_segments(MAX_FREED_SEGMENT_COUNT + state.freed.len())? {
+            if state.freed.contains_key(&segment) {
+                continue;
+            }
+            // Writes have already been admitted into the space of a compacted segment.
+            if may_retain
+                && !state.compacted.contains_key(&segment)
+                && self.is_recyclable(index.get_segment_usage(segment)?.file_bytes as u64)
+            {
+                if free_slot_count == 0 {
+                    state.has_retained_segments = true;
+                    continue;
+                }
+                free_slot_count -= 1;
+            }
+            segments.push(segment);
+        }
+        Ok(segments)
+    }
+
     fn free_dead_segments(
         &self,
         state: &mut Reclamation,
         index: &IndexSnapshot,
-        is_idle: bool,
+        needs_pool: bool,
     ) -> io::Result<bool> {
-        let mut segments = index.list_dead_segments(MAX_FREED_SEGMENT_COUNT)?;
-        segments.retain(|segment| !state.freed.contains_key(segment));
+        let segments = self.select_dead_segments(state, index)?;
         if segments.is_empty() {
             return Ok(false);
         }
         self.read_epoch.wait_for_readers();
-        let recycled_lengths = self.limits.segment_bytes..self.limits.segment_bytes * 3 / 2;
         for &segment in &segments {
             state.compacted.remove(&segment);
             let name = get_segment_name(segment);
@@ -156,9 +197,9 @@ impl Engine {
             let is_damaged = file.as_ref().is_err_and(|error| !is_transient_error(error));
             let length = if is_damaged { 0 } else { file?.map_or(Ok(0), |file| file.get_length())? };
             // Moving the segment from the log to the pool takes no space.
-            let is_recycled = !is_idle
+            let is_recycled = needs_pool
                 && !self.damage.has_unreadable_page(segment)
-                && recycled_lengths.contains(&length)
+                && self.is_recyclable(length)
                 && self.space.lock().has_space_for_pool()
                 && self.pool.add_file(&name)?;
             if !is_recycled {
@@ -183,7 +224,8 @@ impl Engine {
         // The rows go only after the files, so that a crash cannot leak a file.
         self.pool.flush_names()?;
         self.ledger.lock().changes.removed_segments.extend(&segments);
-        let number = self.request_checkpoint();
+        let number =
+            if self.prefers_overwrites() { self.schedule_checkpoint() } else { self.request_checkpoint() };
         state.freed.extend(segments.into_iter().map(|segment| (segment, number)));
         Ok(true)
     }
@@ -244,8 +286,8 @@ impl Engine {
             if segment >= FIRST_COPY_SEGMENT && usage.file_bytes > 0 && usage.live_bytes == 0 {
                 return Ok(true);
             }
-            // A busy target is about to write the rest of a recycled segment.
-            if !is_idle && usage.file_bytes > 0 {
+            // The rest of a recycled segment is about to be written, or worth keeping.
+            if (!is_idle || self.prefers_overwrites()) && usage.file_bytes > 0 {
                 usage.file_bytes -= self.space.lock().get_unwritten_bytes(segment).min(usage.file_bytes - 1);
             }
             let min_garbage_bytes = MIN_HEAD_GARBAGE_BYTES.min(self.limits.segment_bytes / 4) as i64;

@@ -47,6 +47,10 @@ struct CrashTest {
     forces_direct_segments: bool,
     /// Also checks the loss and the rollback of the flash at each crash.
     has_flash: bool,
+    /// Prewrites segments beside the changes, and retains dead ones.
+    is_hard_disk: bool,
+    /// The directory is not flushed during prewriting.
+    omits_prewrite_name_flushes: bool,
 }
 
 impl CrashTest {
@@ -60,6 +64,11 @@ impl CrashTest {
             let flash = disk.connect_flash();
             flash.lock_state().unflushed_prefix = self.unflushed_prefix;
             recover_with_flash(&disk, &flash).unwrap()
+        } else if self.is_hard_disk {
+            let mut engine = Engine::recover_state(disk.open_directory(), &SMALL_CAPACITY).unwrap();
+            assume_hard_disk(&mut engine);
+            engine.limits.saturated_flush_bytes = Some(threshold);
+            DiskStore::start_log(engine).unwrap()
         } else {
             open_with_threshold(&disk, threshold).unwrap()
         };
@@ -78,6 +87,17 @@ impl CrashTest {
             thread::scope(|scope| {
                 if round % 6 == 0 {
                     scope.spawn(|| store.engine.destage_batches(u64::MAX).unwrap());
+                }
+                // The pieces do not add up to a segment, and the last rounds use only recycled ones.
+                if self.is_hard_disk && round <= self.round_count * 2 / 3 {
+                    let prewrite = scope.spawn(|| {
+                        disk.lock_state().omits_name_flushes = self.omits_prewrite_name_flushes;
+                        store.engine.prewrite_zeros(24 << 10).unwrap();
+                        disk.lock_state().omits_name_flushes = false;
+                    });
+                    if self.omits_prewrite_name_flushes {
+                        prewrite.join().unwrap();
+                    }
                 }
                 workload.run_changes(&store, |model| states.push(capture_state(model)));
             });
@@ -217,6 +237,8 @@ const CRASH_TEST: CrashTest = CrashTest {
     has_shards: false,
     forces_direct_segments: false,
     has_flash: false,
+    is_hard_disk: false,
+    omits_prewrite_name_flushes: false,
 };
 
 #[test]
@@ -253,6 +275,25 @@ fn a_crash_while_segments_are_preallocated_loses_no_change() {
     let events = test.check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))]).unwrap();
     let is_preallocation = |event: &&Event| matches!(event, Event::ChangeName(NameChange::Rename(name, _)) if name == SPARE_SEGMENT_NAME);
     assert!(events.iter().filter(is_preallocation).count() >= 2);
+}
+
+#[test]
+fn a_crash_while_a_hard_disk_prewrites_and_reuses_segments_loses_no_change() {
+    let check_crashes =
+        |test: CrashTest| test.check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))]);
+    let test = CrashTest { seed: 6, is_hard_disk: true, ..CRASH_TEST };
+    let direct_test =
+        CrashTest { seed: 7, has_shards: true, forces_direct_segments: true, crashes_again: false, ..test };
+    for test in [test, direct_test] {
+        let events = check_crashes(test).unwrap();
+        for prefix in [SPARE_SEGMENT_NAME, "segment-0"] {
+            let is_rename = |event: &&Event| matches!(event, Event::ChangeName(NameChange::Rename(name, _)) if name.starts_with(prefix));
+            assert!(events.iter().filter(is_rename).count() >= 2, "the pool must get files from {prefix}");
+        }
+    }
+    let test = CrashTest { crashes_again: false, ..test };
+    assert!(check_crashes(CrashTest { omits_prewrite_name_flushes: true, ..test }).is_err());
+    assert!(check_crashes(CrashTest { unflushed_prefix: Some("segment-0"), ..test }).is_err());
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod flash;
 mod formats;
 mod index_pages;
 mod model;
+mod overwrites;
 mod scheduled_reads;
 mod seeks;
 mod shards;
@@ -34,7 +35,7 @@ use stripefs_replication::Record;
 use self::simulated_disk::SimulatedDisk;
 use super::space::compaction::create_completion;
 use super::{DiskOptions, DiskStore, Engine, OpenError};
-use crate::{Change, Store, StoreError};
+use crate::{Change, DiskCosts, Store, StoreError};
 
 const REPLICA: ReplicaId = ReplicaId(7);
 /// Gives the smallest segments.
@@ -55,6 +56,18 @@ fn open_with_threshold(
     let mut engine = Engine::recover_state(disk.open_directory(), &SMALL_CAPACITY)?;
     engine.limits.saturated_flush_bytes = Some(saturated_flush_bytes);
     Ok(DiskStore::start_log(engine)?)
+}
+
+const HARD_DISK_COSTS: DiskCosts = DiskCosts {
+    append_latency: Duration::from_millis(32),
+    overwrite_latency: Duration::from_millis(8),
+    bytes_per_second: 250_000_000,
+};
+
+/// Makes the engine treat its disk as a hard disk, however fast it is.
+fn assume_hard_disk(engine: &mut Engine) {
+    *engine.disk_costs.get_mut() = HARD_DISK_COSTS;
+    engine.limits.min_slow_flush_duration = Duration::ZERO;
 }
 
 fn reclaim_all_space(store: &DiskStore) {

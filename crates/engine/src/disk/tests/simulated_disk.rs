@@ -167,6 +167,10 @@ pub struct DiskState {
     pub is_full: bool,
     pub fails_flushes: bool,
     pub flush_duration: Duration,
+    /// Makes flushes of the directory do nothing.
+    pub omits_name_flushes: bool,
+    /// The space that other programs use.
+    pub foreign_bytes: u64,
     pub started_flush_count: usize,
     /// Makes flushes of the files with this prefix do nothing, like an engine that omits them.
     pub unflushed_prefix: Option<&'static str>,
@@ -281,7 +285,10 @@ impl Directory for Arc<SimulatedDisk> {
     }
 
     fn flush_names(&self) -> io::Result<()> {
-        self.lock_state().apply_event(Event::FlushNames);
+        let mut state = self.lock_state();
+        if !state.omits_name_flushes {
+            state.apply_event(Event::FlushNames);
+        }
         Ok(())
     }
 
@@ -290,7 +297,7 @@ impl Directory for Arc<SimulatedDisk> {
     }
 
     fn get_usage(&self) -> io::Result<FileSystemUsage> {
-        Ok(FileSystemUsage { total_bytes: 1 << 40, free_bytes: 1 << 40 })
+        Ok(FileSystemUsage { total_bytes: 1 << 40, free_bytes: (1 << 40) - self.lock_state().foreign_bytes })
     }
 }
 

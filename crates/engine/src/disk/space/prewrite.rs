@@ -1,0 +1,158 @@
+//! Fills the next segments of a hard disk with zeros, so that small flushes overwrite blocks and commit no metadata.
+//!
+//! A write needs several disks, so it waits whenever any of them prewrites. All targets therefore prewrite at the same
+//! multiples of the wall clock. See `journal/hard-disk-log.md`.
+
+use std::time::{Duration, SystemTime};
+use std::{io, mem};
+
+use crate::DiskCosts;
+use crate::disk::Engine;
+use crate::disk::calibration::MIN_SLOW_FLUSH_DURATION;
+use crate::disk::log::batch::BATCH_ALIGNMENT;
+use crate::disk::log::segments::MAX_POOL_SIZE;
+use crate::disk::log::writer::WrittenBatch;
+
+const PERIOD: Duration = Duration::from_millis(500);
+/// The log waits for at most this long in each period.
+const MAX_BUSY_DURATION: Duration = Duration::from_millis(250);
+/// The log confirms the calibration with this many slow appends before anything is prewritten.
+const MIN_SLOW_APPEND_COUNT: u64 = 4;
+/// Fewer zeros are not worth their two seeks.
+const MIN_PREWRITE_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PeriodLoad {
+    pub flush_count: u64,
+    pub flushed_bytes: u64,
+    /// The decaying maximum of `flushed_bytes`. A reserve that followed each period would be refilled in every other one,
+    /// and not in the same ones on all targets.
+    pub peak_bytes: u64,
+}
+
+impl PeriodLoad {
+    /// Returns the zeros that a busy log should get, if `prepared_bytes` are ahead of it.
+    pub fn compute_prewrite_bytes(self, costs: DiskCosts, segment_bytes: u64, prepared_bytes: u64) -> u64 {
+        let saved_bytes = costs.compute_transfer_bytes(costs.compute_append_penalty()) * self.flush_count;
+        // Each byte is written twice, so large flushes are faster if they append.
+        if self.flushed_bytes > saved_bytes * 2 / 3 {
+            return 0;
+        }
+        // Up to a segment of the zeros is still in the spare file.
+        let missing_bytes = (segment_bytes + 2 * self.peak_bytes).saturating_sub(prepared_bytes);
+        let length = missing_bytes.min(saved_bytes).min(costs.compute_transfer_bytes(MAX_BUSY_DURATION));
+        if length < MIN_PREWRITE_BYTES.min(segment_bytes) { 0 } else { length }
+    }
+}
+
+#[derive(Default)]
+pub struct PrewriteState {
+    period_index: u128,
+    current_load: PeriodLoad,
+    previous_load: PeriodLoad,
+    slow_append_count: u64,
+    /// The calibration has only met a busy disk.
+    has_fast_append: bool,
+    /// The length of the spare segment.
+    pub spare_bytes: u64,
+}
+
+impl PrewriteState {
+    /// Returns the load of the previous period, once.
+    fn advance_period(&mut self) -> Option<PeriodLoad> {
+        let index = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() / PERIOD.as_nanos();
+        (mem::replace(&mut self.period_index, index) != index).then(|| {
+            let mut load = mem::take(&mut self.current_load);
+            load.peak_bytes = load.flushed_bytes.max(self.previous_load.peak_bytes * 15 / 16);
+            self.previous_load = load;
+            load
+        })
+    }
+}
+
+impl Engine {
+    pub fn record_flush(&self, batches: &[&WrittenBatch], duration: Duration) {
+        // With a flash journal the disk gets only large flushes.
+        if self.flash.is_active() {
+            return;
+        }
+        let (is_append, mut state) =
+            (batches.iter().any(|batch| batch.is_append), self.prewrite_state.lock());
+        state.current_load.flush_count += 1;
+        state.current_load.flushed_bytes +=
+            batches.iter().map(|written| written.batch.header.length).sum::<u64>();
+        state.slow_append_count += u64::from(is_append);
+        state.has_fast_append |= is_append && duration < self.limits.min_slow_flush_duration;
+    }
+
+    /// Returns whether written blocks are worth keeping, because overwriting them saves seeks.
+    pub fn prefers_overwrites(&self) -> bool {
+        self.get_disk_costs().compute_append_penalty() >= MIN_SLOW_FLUSH_DURATION
+            && !self.prewrite_state.lock().has_fast_append
+    }
+
+    /// Runs at each tick, and returns whether it has more work at once.
+    pub fn prewrite_if_due(&self, is_idle: bool) -> io::Result<bool> {
+        let (costs, segment_bytes) = (self.get_disk_costs(), self.limits.segment_bytes);
+        let is_useful =
+            self.prefers_overwrites() && !self.flash.is_active() && self.space.lock().has_space_for_spare();
+        let ready_bytes = self.space.lock().get_overwritable_bytes();
+        let mut state = self.prewrite_state.lock();
+        let load = state.advance_period();
+        let is_idle = is_idle && state.previous_load.flush_count + state.current_load.flush_count == 0;
+        let (spare_bytes, is_confirmed) =
+            (state.spare_bytes, state.slow_append_count >= MIN_SLOW_APPEND_COUNT);
+        drop(state);
+        if !is_useful || !is_confirmed {
+            return if spare_bytes > 0 { self.remove_spare_segment().map(|()| false) } else { Ok(false) };
+        }
+        let length = if is_idle {
+            // The first write of a burst waits for one such piece.
+            costs.compute_transfer_bytes(costs.append_latency)
+        } else {
+            load.map_or(0, |load| {
+                load.compute_prewrite_bytes(costs, segment_bytes, ready_bytes + spare_bytes)
+            })
+        };
+        Ok(self.prewrite_zeros(length)? && is_idle)
+    }
+
+    /// Returns whether it has written any. There are fewer than `length` if the pool becomes full.
+    pub fn prewrite_zeros(&self, length: u64) -> io::Result<bool> {
+        let _state = self.reclamation.lock();
+        let mut remaining_bytes = length.next_multiple_of(BATCH_ALIGNMENT);
+        let has_work = |length| length > 0 && self.pool.get_segment_count() < MAX_POOL_SIZE;
+        if !has_work(remaining_bytes) {
+            return Ok(false);
+        }
+        let (_reservation, mut complete_files) = (self.pipeline.reserve_disk(), Vec::new());
+        let _turn = self.scheduler.is_seek_bound().then(|| self.scheduler.start_write_turn());
+        let segment_bytes = self.limits.segment_bytes.next_multiple_of(BATCH_ALIGNMENT);
+        while has_work(remaining_bytes) {
+            let start = self.prewrite_state.lock().spare_bytes;
+            let end = segment_bytes.min(start + remaining_bytes);
+            let Ok(file) =
+                self.open_spare_segment().and_then(|file| file.write_zeros(start..end).map(|()| file))
+            else {
+                // The log allocates by itself, and reports any error that persists.
+                self.prewrite_state.lock().slow_append_count = 0;
+                self.remove_spare_segment()?;
+                break;
+            };
+            remaining_bytes -= end - start;
+            self.prewrite_state.lock().spare_bytes = end;
+            if end == segment_bytes && self.add_spare_segment(end)? {
+                complete_files.push(file);
+            }
+        }
+        // After the renames, so that one commit of the file system's journal covers everything. No content matters.
+        for file in &complete_files {
+            file.flush_data()?;
+            file.evict_cache()?;
+        }
+        if !complete_files.is_empty() {
+            self.pool.flush_names()?;
+        }
+        Ok(true)
+    }
+}
