@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::Pin;
 
 use stripefs_layout::{ClusterVersion, Generation, ObjectId, ReplicaId, Sequence};
 use stripefs_protocol::coding::FragmentKey;
@@ -16,6 +17,9 @@ use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::{Record, ReplicaState};
 
 use crate::{DiskCosts, OverwrittenCodeword, ScrubMark, ShardChange, ShardInfo, StoreError, StoredFragment};
+
+/// See [`Store::schedule_fragment_read`].
+pub type PendingRead = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 #[derive(Clone, Debug)]
 pub enum Change {
@@ -234,6 +238,22 @@ pub trait Store: Send + Sync + 'static {
     /// Returns how many consecutive versions a scan from `offset` should read at a time, or `None` if the order of offsets is
     /// as fast. Reads the disk.
     fn find_band_length(&self, _replica: ReplicaId, _offset: u64) -> Option<u64> {
+        None
+    }
+
+    /// Returns whether the store sorts the reads that wait for its disk.
+    fn is_seek_bound(&self) -> bool {
+        false
+    }
+
+    /// Returns a future if [`Self::read_fragment`] would now wait for its turn at the disk. After it, the read waits only for
+    /// its transfer. So the disk can sort more reads than there are threads. Reads the disk.
+    fn schedule_fragment_read(
+        &self,
+        _replica: ReplicaId,
+        _key: FragmentKey,
+        _range: Range<u32>,
+    ) -> Option<PendingRead> {
         None
     }
 

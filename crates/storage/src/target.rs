@@ -63,6 +63,12 @@ struct ReplicaTable {
     lowest_creation_epoch: Epoch,
 }
 
+/// An application's read that has started.
+pub(crate) struct ReadMeasurement {
+    number: u64,
+    start_time: BootTime,
+}
+
 pub(crate) struct Target {
     pub id: TargetId,
     pub rollback_epoch: Epoch,
@@ -197,15 +203,26 @@ impl Target {
         read: impl FnOnce() -> Result<T, E>,
         get_size: impl FnOnce(&T) -> u64,
     ) -> Result<T, E> {
-        let start_time = self.node.runtime.get_boot_time();
-        let number = self.read_meter.start_request(start_time);
+        let measurement = self.start_read_measurement();
         let result = read();
-        let size = result.as_ref().map_or(0, get_size);
+        self.finish_read_measurement(measurement, result.as_ref().map_or(0, get_size));
+        result
+    }
+
+    pub fn start_read_measurement(&self) -> ReadMeasurement {
+        let start_time = self.node.runtime.get_boot_time();
+        ReadMeasurement { number: self.read_meter.start_request(start_time), start_time }
+    }
+
+    pub fn finish_read_measurement(
+        &self,
+        ReadMeasurement { number, start_time }: ReadMeasurement,
+        size: u64,
+    ) {
         let latency = self.node.runtime.get_boot_time() - start_time;
         self.read_meter.finish_request(number, size, start_time + latency);
         self.record_application_use(start_time + latency);
         self.traffic.reads.record_request(size, latency);
-        result
     }
 
     /// Runs `action` on the replica, at once if it is loaded. Actions on one replica keep their order.
@@ -410,6 +427,7 @@ impl Target {
                 }
             }
             let now = runtime.get_boot_time();
+            self.adapt_read_window();
             self.read_meter.record_seeks(self.store.take_seek_count());
             self.repairs.expire_reservations(now);
             self.syncs.discard_abandoned_syncs(now);

@@ -10,11 +10,13 @@ use stripefs_protocol::coding::FragmentKey;
 use super::Engine;
 use super::index::replica::Replica;
 use super::index::shard::Shard;
-use super::planned_reads::RunReader;
+use super::log::blob::Blob;
+use super::planned_reads::{RunReader, locate_parts};
+use super::scheduler::ReadMode;
 use crate::assembly::assemble_payload;
 use crate::extent_map::Run;
 use crate::shard::{get_key_range, locate_fragment_range};
-use crate::{StoreError, StoredFragment};
+use crate::{PendingRead, StoreError, StoredFragment};
 
 /// A listing copies at most this many keys of each layer under the shard's lock at a time.
 const WINDOW_KEY_COUNT: usize = 256;
@@ -49,6 +51,34 @@ impl Engine {
         self.has_read.store(true, Ordering::Relaxed);
         self.seek_count.fetch_add(1, Ordering::Relaxed);
         let _pin = self.read_epoch.pin_segments();
+        let (offsets, runs) = self.find_fragment_runs(id, key, range)?;
+        let mut reader = RunReader::for_runs(self, &runs);
+        assemble_payload(offsets, &runs, |run, blob, buffer| reader.append_run(run, blob, buffer))
+    }
+
+    /// See [`crate::Store::schedule_fragment_read`]. The read itself reports any error.
+    pub fn schedule_fragment_read(
+        &self,
+        id: ReplicaId,
+        key: FragmentKey,
+        range: Range<u32>,
+    ) -> Option<PendingRead> {
+        if !self.scheduler.is_seek_bound() || self.scheduler.get_read_mode() != ReadMode::Scheduled {
+            return None;
+        }
+        let _pin = self.read_epoch.pin_segments();
+        let (_, runs) = self.find_fragment_runs(id, key, range).ok()?;
+        let parts = runs.iter().filter_map(Run::get_data_part);
+        self.scheduler.queue_ranges(locate_parts(&mut self.create_segment_reader(), parts))
+    }
+
+    /// Returns the offsets in the shard of the bytes `range` of a fragment, and their runs.
+    fn find_fragment_runs(
+        &self,
+        id: ReplicaId,
+        key: FragmentKey,
+        range: Range<u32>,
+    ) -> Result<(Range<u64>, Vec<Run<Blob>>), StoreError> {
         let mut location = self.find_fragment(id, key)?;
         loop {
             let offsets = locate_fragment_range(&location.1, &range);
@@ -58,10 +88,7 @@ impl Engine {
             let runs: Vec<Run<_>> = self.run_critical_io(|| snapshot.iterate_runs()?.collect())?;
             let found_bytes: u64 = runs.iter().map(Run::get_data_length).sum();
             if map_id == location.0 && found_bytes == offsets.end - offsets.start {
-                let mut reader = RunReader::for_runs(self, &runs);
-                return assemble_payload(offsets, &runs, |run, blob, buffer| {
-                    reader.append_run(run, blob, buffer)
-                });
+                return Ok((offsets, runs));
             }
             // The fragment was replaced or deleted between the two lookups.
             let previous = std::mem::replace(&mut location, self.find_fragment(id, key)?);

@@ -55,8 +55,8 @@ use crate::assembly::{
 };
 use crate::stored_content::convert_record;
 use crate::{
-    Change, Completion, DamagedRanges, DiskCosts, MappedRange, OverwrittenCodeword, ReadOutput, ReplicaInfo,
-    ScrubMark, ShardInfo, Store, StoreError, StoredFragment,
+    Change, Completion, DamagedRanges, DiskCosts, MappedRange, OverwrittenCodeword, PendingRead, ReadOutput,
+    ReplicaInfo, ScrubMark, ShardInfo, Store, StoreError, StoredFragment,
 };
 
 /// Releases without this file ignore it, so it needs no format version.
@@ -421,6 +421,19 @@ impl Store for DiskStore {
 
     fn find_band_length(&self, replica: ReplicaId, offset: u64) -> Option<u64> {
         self.engine.find_band_length(replica, offset)
+    }
+
+    fn is_seek_bound(&self) -> bool {
+        self.engine.scheduler.is_seek_bound()
+    }
+
+    fn schedule_fragment_read(
+        &self,
+        replica: ReplicaId,
+        key: FragmentKey,
+        range: Range<u32>,
+    ) -> Option<PendingRead> {
+        self.engine.schedule_fragment_read(replica, key, range)
     }
 
     fn get_disk_costs(&self) -> DiskCosts {

@@ -6,7 +6,9 @@ use std::ops::Range;
 use stripefs_layout::ReplicaId;
 
 use super::Engine;
+use super::calibration::MIN_SLOW_FLUSH_DURATION;
 use super::log::blob::{Blob, BlobReader};
+use super::log::segment_reader::SegmentReader;
 use super::scheduler::{ReadMode, SegmentRange, WINDOW_BYTES};
 use crate::StoreError;
 use crate::extent_map::Run;
@@ -37,25 +39,8 @@ impl Engine {
 
     /// Waits until the scheduler has requested the given bytes of each blob, which `reader` then reads from the page cache.
     fn schedule_parts(&self, reader: &mut BlobReader, parts: impl Iterator<Item = (Blob, Range<u64>)>) {
-        let mut ranges = Vec::new();
-        for (blob, bytes) in parts {
-            let ([table, data], segment) = (blob.locate_bytes(&bytes), blob.position.segment);
-            // A load can end within a blob.
-            let is_cached = !probe_cache_miss(reader, segment, &data)
-                && [table.start, data.end - 1]
-                    .iter()
-                    .all(|offset| !reader.0.probe_cache_miss(segment, *offset));
-            let pieces = if data.start - table.end < MAX_TABLE_GAP_BYTES {
-                [Some(table.start..data.end), None]
-            } else {
-                [Some(table), Some(data)]
-            };
-            ranges.extend(
-                pieces.into_iter().flatten().map(|offsets| (SegmentRange { segment, offsets }, is_cached)),
-            );
-        }
         reader.0.is_buffered = true;
-        self.scheduler.wait_for_ranges(ranges);
+        self.scheduler.wait_for_ranges(locate_parts(&mut reader.0, parts));
     }
 }
 
@@ -118,10 +103,12 @@ impl<'a> RunReader<'a> {
             let (reader, part) = (&mut self.blobs, (*blob, run.get_data_offsets()));
             let is_measured = needs_seek && scheduler.get_read_mode() == ReadMode::Sampled && {
                 let [_, data_offsets] = blob.locate_bytes(&part.1);
-                scheduler.join_sample(!probe_cache_miss(reader, blob.position.segment, &data_offsets))
+                scheduler.join_sample(!probe_cache_miss(&mut reader.0, blob.position.segment, &data_offsets))
             };
             if is_measured {
-                return scheduler.measure_read(|| {
+                let has_slow_flushes =
+                    self.engine.get_disk_costs().overwrite_latency >= MIN_SLOW_FLUSH_DURATION;
+                return scheduler.measure_read(has_slow_flushes, || {
                     reader.prefetch_parts(iter::once(part));
                     reader.append_run(run, blob, buffer)
                 });
@@ -136,6 +123,29 @@ impl<'a> RunReader<'a> {
 }
 
 /// The first and the last page of `offsets` can be cached for an adjacent blob.
-fn probe_cache_miss(reader: &mut BlobReader, segment: u64, offsets: &Range<u64>) -> bool {
-    reader.0.probe_cache_miss(segment, offsets.start.midpoint(offsets.end))
+fn probe_cache_miss(reader: &mut SegmentReader, segment: u64, offsets: &Range<u64>) -> bool {
+    reader.probe_cache_miss(segment, offsets.start.midpoint(offsets.end))
+}
+
+/// Returns the ranges that hold the given bytes of each blob, and whether each is cached.
+pub(super) fn locate_parts(
+    reader: &mut SegmentReader,
+    parts: impl Iterator<Item = (Blob, Range<u64>)>,
+) -> Vec<(SegmentRange, bool)> {
+    let mut ranges = Vec::new();
+    for (blob, bytes) in parts {
+        let ([table, data], segment) = (blob.locate_bytes(&bytes), blob.position.segment);
+        // A load can end within a blob.
+        let is_cached = !probe_cache_miss(reader, segment, &data)
+            && [table.start, data.end - 1].iter().all(|offset| !reader.probe_cache_miss(segment, *offset));
+        let pieces = if data.start - table.end < MAX_TABLE_GAP_BYTES {
+            [Some(table.start..data.end), None]
+        } else {
+            [Some(table), Some(data)]
+        };
+        ranges.extend(
+            pieces.into_iter().flatten().map(|offsets| (SegmentRange { segment, offsets }, is_cached)),
+        );
+    }
+    ranges
 }

@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_engine::{
-    Change, Completion, MappedRange, MemoryStore, OverwrittenCodeword, ReadOutput, ReplicaInfo, ScrubMark,
-    ShardChange, ShardInfo, Store, StoreError, StoredFragment,
+    Change, Completion, MappedRange, MemoryStore, OverwrittenCodeword, PendingRead, ReadOutput, ReplicaInfo,
+    ScrubMark, ShardChange, ShardInfo, Store, StoreError, StoredFragment,
 };
 use stripefs_layout::{ObjectId, ReplicaId, Sequence};
 use stripefs_protocol::coding::{Content, FragmentKey};
@@ -37,6 +37,7 @@ pub(crate) struct Disk {
     is_stalled: Mutex<bool>,
     /// What each change adds to the duration of a flush.
     change_duration: Mutex<Duration>,
+    process: Mutex<Weak<Process>>,
 }
 
 impl Disk {
@@ -50,6 +51,7 @@ impl Disk {
             change_queued: Notify::new(),
             is_stalled,
             change_duration,
+            process: Mutex::default(),
         })
     }
 
@@ -70,6 +72,7 @@ impl Disk {
     }
 
     pub async fn flush_continuously(self: Arc<Self>, process: Arc<Process>) {
+        *self.process.lock() = Arc::downgrade(&process);
         let (executor, runtime) = (&process.executor, process.get_runtime());
         let max_latency_milliseconds = *executor.random.choose_item(&[0.5, 5.0, 50.0]);
         loop {
@@ -226,6 +229,17 @@ impl Store for Disk {
     fn find_band_length(&self, replica: ReplicaId, _offset: u64) -> Option<u64> {
         let info = self.get_replica_info(replica).ok().filter(|_| replica.0.is_multiple_of(3))?;
         Some(info.committed.last.0 / 3)
+    }
+
+    /// A third of the shards are read as on a hard disk, where a fragment can change while its read waits.
+    fn schedule_fragment_read(
+        &self,
+        replica: ReplicaId,
+        _: FragmentKey,
+        _: Range<u32>,
+    ) -> Option<PendingRead> {
+        let process = self.process.lock().upgrade().filter(|_| replica.0.is_multiple_of(3))?;
+        Some(process.get_runtime().sleep(process.executor.random.draw_duration(0.1..20.0)))
     }
 
     fn load_scrub_marks(&self) -> Vec<ScrubMark> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stripefs_flow::{Class, Flow, Window};
+use stripefs_flow::{Class, Credit, Flow, Window};
 use stripefs_layout::{BootTime, KIB, MIB};
 
 use crate::target::Target;
@@ -15,13 +15,14 @@ pub(crate) const WRITE_WINDOW: Window = Window {
 };
 /// Bounds the memory of a fast array with slow flushes.
 const MAX_ADAPTED_WINDOW_BYTES: u64 = 256 * MIB;
-/// Larger, because a hard disk gains from sorting its reads.
 pub(crate) const READ_WINDOW: Window = Window {
     size: 64 * MIB,
     min_size: 8 * MIB,
     max_size: 128 * MIB,
     target_latency: Duration::from_millis(200),
 };
+/// A hard disk gains from sorting many reads, and its scheduler keeps their deadlines.
+const SORTED_READ_LATENCY: Duration = Duration::from_secs(1);
 const MIN_CHUNK_BYTES: u64 = 64 * KIB;
 const MAX_CHUNK_BYTES: u64 = 4 * MIB;
 /// How long one chunk may occupy a limited link.
@@ -36,6 +37,12 @@ impl Target {
             costs.compute_transfer_bytes(latency).clamp(WRITE_WINDOW.max_size, MAX_ADAPTED_WINDOW_BYTES),
             latency.max(WRITE_WINDOW.target_latency),
         );
+    }
+
+    pub fn adapt_read_window(&self) {
+        let latency =
+            if self.store.is_seek_bound() { SORTED_READ_LATENCY } else { READ_WINDOW.target_latency };
+        self.read_credits.set_window_limits(READ_WINDOW.max_size, latency);
     }
 
     /// Reads and writes share the device, so either kind limits the background work of both.
@@ -54,12 +61,20 @@ impl Target {
 
     /// Runs `read`, which reads up to `size` bytes of file data, on a thread that may block.
     pub fn submit_data_read(&self, flow: Flow, size: u64, read: impl FnOnce() + Send + 'static) {
-        let reads = self.reads.clone();
-        self.read_credits.run_with_credit(flow, size, move |credit| {
-            reads.submit_read(move || {
-                read();
-                credit.complete_request();
-            })
+        self.submit_data_read_with_credit(flow, size, move |credit| {
+            read();
+            credit.complete_request();
         });
+    }
+
+    /// The same for a read that may continue on another thread.
+    pub fn submit_data_read_with_credit(
+        &self,
+        flow: Flow,
+        size: u64,
+        read: impl FnOnce(Credit) + Send + 'static,
+    ) {
+        let reads = self.reads.clone();
+        self.read_credits.run_with_credit(flow, size, move |credit| reads.submit_read(move || read(credit)));
     }
 }

@@ -142,21 +142,30 @@ fn submit_fragment_read(
     call: ReadFragment,
     send_reply: impl FnOnce(Result<Payload, StorageError>) + Send + 'static,
 ) {
-    target.clone().submit_data_read(flow, call.range.len() as u64, move || {
-        let read = || read_verified_range(&target, &call);
-        let result = match call.priority {
-            None => target.measure_read(read, Payload::get_length),
-            Some(_) => read(),
-        };
-        match result {
-            Ok(data) => {
-                target
-                    .node
-                    .link
-                    .queue_transfer(Direction::Send, flow, data.get_length(), move || send_reply(Ok(data)))
+    target.clone().submit_data_read_with_credit(flow, call.range.len() as u64, move |credit| {
+        let measurement = call.priority.is_none().then(|| target.start_read_measurement());
+        let pending =
+            target.store.schedule_fragment_read(call.location.replica, call.key, call.range.clone());
+        let read = move |target: &Target| {
+            let result = read_verified_range(target, &call);
+            if let Some(measurement) = measurement {
+                target.finish_read_measurement(measurement, result.as_ref().map_or(0, Payload::get_length));
             }
-            Err(error) => send_reply(Err(error)),
-        }
+            match result {
+                Ok(data) => {
+                    target.node.link.queue_transfer(Direction::Send, flow, data.get_length(), move || {
+                        send_reply(Ok(data))
+                    })
+                }
+                Err(error) => send_reply(Err(error)),
+            }
+            credit.complete_request();
+        };
+        let Some(pending) = pending else { return read(&target) };
+        target.node.runtime.clone().spawn(async move {
+            pending.await;
+            target.reads.clone().submit_read(move || read(&target));
+        });
     });
 }
 

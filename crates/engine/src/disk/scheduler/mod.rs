@@ -10,10 +10,12 @@ mod seek_detector;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -25,6 +27,7 @@ use self::seek_detector::SeekDetector;
 use super::Engine;
 use super::files::File;
 use super::log::segments::{FIRST_COPY_SEGMENT, get_segment_name};
+use crate::PendingRead;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct SegmentRange {
@@ -47,11 +50,19 @@ impl SegmentRange {
 struct State {
     detector: SeekDetector,
     queue: ReadQueue,
+    /// Of the requests for which no thread waits.
+    wakers: BTreeMap<u64, Waker>,
     is_stopping: bool,
 }
 
+impl State {
+    fn is_waiting(&self, request: u64) -> bool {
+        self.queue.is_waiting(request) && !self.is_stopping
+    }
+}
+
 pub(super) struct DiskScheduler {
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
     /// Mirrors [`SeekDetector::has_been_seek_bound`], so that flash takes no lock for a flush or a small read.
     is_seek_bound: AtomicBool,
     has_work: Condvar,
@@ -75,7 +86,12 @@ impl DiskScheduler {
     pub fn new(segment_bytes: u64) -> Self {
         let (detector, queue) = (SeekDetector::default(), ReadQueue::new(segment_bytes));
         Self {
-            state: Mutex::new(State { detector, queue, is_stopping: false }),
+            state: Arc::new(Mutex::new(State {
+                detector,
+                queue,
+                wakers: BTreeMap::new(),
+                is_stopping: false,
+            })),
             is_seek_bound: AtomicBool::new(false),
             has_work: Condvar::new(),
             can_read: Condvar::new(),
@@ -93,7 +109,7 @@ impl DiskScheduler {
         *detector = SeekDetector::default();
         while detector.get_mode(now) == ReadMode::Sampled && detector.try_start_read(now) {
             now += Duration::from_secs(60);
-            detector.finish_read(now);
+            detector.finish_read(true, now);
         }
         self.is_seek_bound.store(true, Ordering::Relaxed);
     }
@@ -121,10 +137,10 @@ impl DiskScheduler {
         false
     }
 
-    pub fn measure_read<T>(&self, read: impl FnOnce() -> T) -> T {
+    pub fn measure_read<T>(&self, has_slow_flushes: bool, read: impl FnOnce() -> T) -> T {
         let output = read();
         let detector = &mut self.state.lock().detector;
-        detector.finish_read(Instant::now());
+        detector.finish_read(has_slow_flushes, Instant::now());
         self.is_seek_bound.store(detector.has_been_seek_bound(), Ordering::Relaxed);
         self.can_read.notify_all();
         output
@@ -135,7 +151,33 @@ impl DiskScheduler {
         let mut state = self.state.lock();
         let request = state.queue.add_request(ranges, Instant::now());
         self.notify_loader(&state);
-        self.can_read.wait_while(&mut state, |state| state.queue.is_waiting(request) && !state.is_stopping);
+        self.can_read.wait_while(&mut state, |state| state.is_waiting(request));
+    }
+
+    /// Like [`Self::wait_for_ranges`], without blocking. Returns `None` if there is nothing to wait for.
+    pub fn queue_ranges(&self, ranges: Vec<(SegmentRange, bool)>) -> Option<PendingRead> {
+        let mut state = self.state.lock();
+        let request = state.queue.add_request(ranges, Instant::now());
+        self.notify_loader(&state);
+        let state = state.is_waiting(request).then(|| self.state.clone())?;
+        Some(Box::pin(poll_fn(move |context| {
+            let mut state = state.lock();
+            if !state.is_waiting(request) {
+                return Poll::Ready(());
+            }
+            state.wakers.insert(request, context.waker().clone());
+            Poll::Pending
+        })))
+    }
+
+    fn wake_released_requests(&self, state: &mut MutexGuard<'_, State>) {
+        let State { queue, wakers, is_stopping, .. } = &mut **state;
+        let released: Vec<_> =
+            wakers.extract_if(.., |request, _| *is_stopping || !queue.is_waiting(*request)).collect();
+        MutexGuard::unlocked(state, || {
+            self.can_read.notify_all();
+            released.into_iter().for_each(|(_, waker)| waker.wake());
+        });
     }
 
     fn notify_loader(&self, state: &State) {
@@ -155,9 +197,10 @@ impl DiskScheduler {
 
     /// Makes [`Engine::run_scheduled_loads`] return. Later reads go to the disk at once.
     pub fn request_stop(&self) {
-        self.state.lock().is_stopping = true;
+        let mut state = self.state.lock();
+        state.is_stopping = true;
         self.has_work.notify_one();
-        self.can_read.notify_all();
+        self.wake_released_requests(&mut state);
     }
 }
 
@@ -215,7 +258,7 @@ impl Engine {
             if let Some(load) = state.queue.start_load(Instant::now()) {
                 submitted.push_back(MutexGuard::unlocked(&mut state, || self.submit_load(&load)));
                 state.queue.release_requests(&load);
-                scheduler.can_read.notify_all();
+                scheduler.wake_released_requests(&mut state);
             } else if let Some(load) = submitted.pop_front() {
                 if let Some(load) = load
                     && let Some((seek_duration, transfer_duration)) =

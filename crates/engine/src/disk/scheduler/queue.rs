@@ -9,9 +9,11 @@ use super::read_ahead::ReadAhead;
 
 /// The disk time that reads get between two turns of the log. No more than this is in the disk's own queue either.
 pub(super) const SLICE_DURATION: Duration = Duration::from_millis(100);
-/// The elevator jumps to a request that has waited this long, once in each slice.
-const DEADLINE: Duration = Duration::from_millis(500);
-/// While a request has waited this long, nothing is loaded on a prediction.
+/// Once in each slice, the elevator jumps to the oldest request if that has waited this long.
+const DEADLINE: Duration = SLICE_DURATION;
+/// With this many ranges waiting, no stream is read ahead: it would delay them all, and they form runs by themselves.
+const DEEP_QUEUE_LENGTH: usize = 32;
+/// While a request has waited this long, no window is loaded on a prediction.
 const CONGESTION_AGE: Duration = Duration::from_secs(1);
 /// Neither reads nor the log wait longer for the other's turn, which may be stuck.
 pub(super) const TURN_TIMEOUT: Duration = Duration::from_millis(500);
@@ -96,8 +98,12 @@ impl ReadQueue {
                 self.insert_range(&range, self.request_count);
                 self.arrivals.insert((self.request_count, range.get_start()), now);
             }
-            for window in self.read_ahead.record_read(&range, is_cached, &self.costs) {
-                self.insert_range(&self.read_ahead.locate_window(window), NO_REQUEST);
+            if self.read_ahead.record_read(&range, is_cached, &self.costs)
+                && self.arrivals.len() < DEEP_QUEUE_LENGTH
+            {
+                for window in self.read_ahead.plan_stream(window, &self.costs) {
+                    self.insert_range(&self.read_ahead.locate_window(window), NO_REQUEST);
+                }
             }
         }
         self.request_count
@@ -139,22 +145,13 @@ impl ReadQueue {
             (self.cursor, self.sweep_duration) = (start, Duration::ZERO);
         }
         let is_congested = oldest.is_some_and(|(_, age)| age >= CONGESTION_AGE);
-        loop {
-            let (&key, &end) =
-                self.waiting.range((self.cursor, 0)..).next().or(self.waiting.first_key_value())?;
-            let ((segment, start), request) = key;
-            let first = SegmentRange { segment, offsets: start..end };
-            if request == NO_REQUEST && is_congested {
-                self.waiting.remove(&key);
-                self.read_ahead.set_loaded(self.read_ahead.find_window(&first), false);
-                continue;
-            }
-            let load = self.extend_load(first, is_congested);
-            self.slice_duration += load.estimated_duration;
-            self.sweep_duration += load.estimated_duration;
-            self.running.push_back(load.clone());
-            return Some(load);
-        }
+        let (&((segment, start), _), &end) =
+            self.waiting.range((self.cursor, 0)..).next().or(self.waiting.first_key_value())?;
+        let load = self.extend_load(SegmentRange { segment, offsets: start..end }, is_congested);
+        self.slice_duration += load.estimated_duration;
+        self.sweep_duration += load.estimated_duration;
+        self.running.push_back(load.clone());
+        Some(load)
     }
 
     /// Extends `range` to its window, or else over the waiting ranges that no seek separates from it.
@@ -167,7 +164,7 @@ impl ReadQueue {
             || (!is_congested && self.read_ahead.predicts_profit(window, &self.costs))
         {
             range.offsets = window_range.offsets.start..range.offsets.end.max(window_end);
-            self.read_ahead.set_loaded(window, true);
+            self.read_ahead.record_load(window);
         }
         let mut required_end = range.offsets.start;
         for (&((_, start), request), &end) in

@@ -79,8 +79,8 @@ impl ReadAhead {
         self.windows.entry(number).or_default()
     }
 
-    pub fn set_loaded(&mut self, number: u64, is_loaded: bool) {
-        self.windows.entry(number).and_modify(|window| window.is_loaded = is_loaded);
+    pub fn record_load(&mut self, number: u64) {
+        self.windows.entry(number).and_modify(|window| window.is_loaded = true);
     }
 
     /// Notes that the page cache lacks a part of the window `number`, whose load is neither queued nor running.
@@ -91,27 +91,28 @@ impl ReadAhead {
         }
     }
 
-    /// Counts a read of `range`. Returns the windows after it that should be loaded before their first read.
-    pub fn record_read(&mut self, range: &SegmentRange, is_cached: bool, costs: &ReadCosts) -> Range<u64> {
+    /// Counts a read of `range`. Returns `false` if it says nothing about read-ahead.
+    pub fn record_read(&mut self, range: &SegmentRange, is_cached: bool, costs: &ReadCosts) -> bool {
         let number = self.find_window(range);
-        // Data that a write has left in the page cache says nothing about read-ahead.
+        // A write has left it in the page cache.
         if is_cached && !self.windows.get(&number).is_some_and(|window| window.is_loaded) {
-            return 0..0;
+            return false;
         }
         let size = range.offsets.end - range.offsets.start;
         let unit = 1 << ((range.offsets.start + size / 2) % WINDOW_BYTES / UNIT_BYTES);
         let window = self.get_or_insert_window(number, costs);
         if window.read_units & unit != 0 {
-            return 0..0;
+            return false;
         }
         let cost = costs.get_seek_bytes() + size.min(WINDOW_BYTES);
         window.read_units |= unit;
         window.separate_cost += cost;
         self.add_balance(cost as i64);
-        self.plan_stream(number, costs)
+        true
     }
 
-    fn plan_stream(&mut self, number: u64, costs: &ReadCosts) -> Range<u64> {
+    /// Returns the windows after `number` that should be loaded before their first read.
+    pub fn plan_stream(&mut self, number: u64, costs: &ReadCosts) -> Range<u64> {
         let run_length =
             (RUN_TO_SEEK_RATIO * costs.get_seek_bytes()).div_ceil(WINDOW_BYTES).min(MAX_RUN_WINDOW_COUNT);
         let preceding = (1..=2 * run_length).map_while(|distance| number.checked_sub(distance));

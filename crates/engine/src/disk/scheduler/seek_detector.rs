@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 const MIN_SEEK_DURATION: Duration = Duration::from_millis(3);
 /// A busy flash disk has slow periods of a few reads.
 const READS_PER_SAMPLE: u32 = 48;
+/// Enough for a disk whose flushes are slow too. Unsorted reads delay its log, so a long sample would make it seem slow.
+const SLOW_READS_PER_SHORT_SAMPLE: u32 = 8;
 /// Further reads wait for the result, so that a hard disk does not get them all unsorted.
 const MAX_RUNNING_READ_COUNT: u32 = 8;
-/// It doubles with each consecutive slow sample, because a sample takes a hard disk 0.3 s.
+/// It doubles with each consecutive slow sample, because a sample suspends read-ahead.
 const SLOW_SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_DOUBLING_COUNT: u32 = 5;
 const FAST_SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
@@ -63,7 +65,7 @@ impl SeekDetector {
         can_start
     }
 
-    pub fn finish_read(&mut self, now: Instant) {
+    pub fn finish_read(&mut self, has_slow_flushes: bool, now: Instant) {
         let Some((count, start_time)) = self.running else { return };
         self.running = (count > 1).then(|| (count - 1, now));
         // A read that outlasts its sample competes with scheduled ones.
@@ -72,7 +74,9 @@ impl SeekDetector {
         }
         let is_slow = now.saturating_duration_since(start_time) >= MIN_SEEK_DURATION;
         *if is_slow { &mut self.slow_count } else { &mut self.fast_count } += 1;
-        if 3 * self.slow_count >= 2 * READS_PER_SAMPLE {
+        let min_slow_count =
+            if has_slow_flushes { SLOW_READS_PER_SHORT_SAMPLE } else { 2 * READS_PER_SAMPLE / 3 };
+        if self.slow_count >= min_slow_count.max(2 * self.fast_count) {
             let lifetime = SLOW_SAMPLE_LIFETIME * (1 << self.slow_sample_count.min(MAX_DOUBLING_COUNT));
             self.result = Some((ReadMode::Scheduled, now + lifetime));
             self.slow_sample_count = self.slow_sample_count.saturating_add(1);
@@ -100,7 +104,7 @@ mod tests {
             if detector.get_mode(*now) == ReadMode::Sampled {
                 assert!(detector.try_start_read(*now));
                 *now += Duration::from_millis(get_milliseconds(index));
-                detector.finish_read(*now);
+                detector.finish_read(false, *now);
             }
         }
         detector.get_mode(*now)

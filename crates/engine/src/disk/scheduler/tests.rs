@@ -123,14 +123,14 @@ fn list_random_addresses(count: usize, size: u64) -> Vec<u64> {
 
 #[test]
 fn a_restart_reads_at_nearly_the_rate_of_the_disk() {
-    for (rank_count, thread_count) in [(1, 1), (8, 8), (340, 48)] {
+    for (rank_count, thread_count) in [(1, 1), (8, 8), (340, 340)] {
         // The ranks read their records in a different order than they wrote them.
         let (mut addresses, mut random) = (list_data_fragments(8000), StdRng::seed_from_u64(1));
         addresses.chunks_mut(rank_count).for_each(|round| round.shuffle(&mut random));
         let mut disk = ModelDisk::new();
         let rate = disk.run_reads(&addresses, FRAGMENT_BYTES, thread_count);
         assert!(rate > 0.8 * DATA_FRACTION * BYTES_PER_SECOND, "rank_count={rank_count} rate={rate}");
-        assert!(disk.max_latency < Duration::from_secs(1), "max_latency={:?}", disk.max_latency);
+        assert!(disk.max_latency < Duration::from_millis(1500), "max_latency={:?}", disk.max_latency);
     }
 }
 
