@@ -86,11 +86,11 @@ async fn readers_and_an_upload_of_a_sealed_file_continue_while_its_codewords_are
     let file = setup.seal_file(file).await;
     let (reader, link) = setup.cluster.start_client(WaitPolicy::Timeout);
     reader.enable_cache();
-    // The delays of the reads outlast the recode of their codewords, and the frees.
     link.set_interceptor(|request| match request {
         Request::Storage(StorageRequest::ReadFragment(_)) => Fault::Delay(Duration::from_millis(100)),
         _ => Fault::None,
     });
+    // The upload's reads outlast the recode of their codewords, and the frees.
     for link in &setup.cluster.server_links {
         link.set_interceptor(|request| match request {
             Request::Storage(StorageRequest::ReadFragment(call))
@@ -108,12 +108,28 @@ async fn readers_and_an_upload_of_a_sealed_file_continue_while_its_codewords_are
             assert_eq!(list_runs(&data), [(index as u8 + 1, 100)]);
         }
     };
+    let objects = setup.list_object_ids(&file).await;
+    let refuse_recodes_from = |first: ObjectId| {
+        setup.cluster.metadata_link.as_ref().unwrap().set_interceptor(move |request| match request {
+            Request::Storage(StorageRequest::RecodeObject(call)) if call.object >= first => Fault::Refuse,
+            _ => Fault::None,
+        })
+    };
+    refuse_recodes_from(objects[0]);
+    setup.destroy_servers(&[0]).await;
+    sleep_seconds(5).await;
     let repair = async {
-        sleep_seconds(2).await;
-        setup.destroy_servers(&[0]).await;
+        sleep_seconds(1).await;
+        // The last object keeps the retired group, whose shards then report the freed fragments as missing.
+        refuse_recodes_from(objects[2]);
+        sleep_seconds(30).await;
+        setup
+            .cluster
+            .server_links
+            .iter()
+            .chain(&setup.cluster.metadata_link)
+            .for_each(|link| link.clear_interceptor());
         setup.wait_until_redundant().await;
-        sleep_seconds(15).await;
-        setup.cluster.server_links.iter().for_each(|link| link.clear_interceptor());
     };
     tokio::join!(reads, repair, setup.run_archive_action(&file, ArchiveAction::Archive));
 }
