@@ -38,12 +38,16 @@ The alternatives were compared by reasoning, unless stated.
 ## Checks
 
 In 40% of its seeds the simulator queues recodes without cause, with and without new groups. The first 400 seeds finished 1,690 repacks without a
-violation. It finds the defects `recode-changed-range` and `finish-partial-recode`.
+violation. Another 650 seeds passed with the final code: 250 default ones, 100 with frequent sweeps, 80 with rolled-back disks, 60 with full clusters and 160 with
+restores of the metadata. It finds the defects `recode-changed-range` and `finish-partial-recode`.
+
+No test reaches the rule that a replica which may lack a committed recode answers no leased read. It follows from reading the client's retries.
 
 ## Known costs
 
 - Each generation voids the codewords in flight, and the next call reads them again. Sweeps back off, but truncates that follow each other faster than one
   codeword is read and stored delay a recode for as long as they last.
 - The slices of shared codewords are always rewritten, because a primary does not know whether the other parts are live.
-- A pool of six domains keeps its reserve of 1/16, although no file is stored twice. It needs it before the finalization. Afterwards, writers exceed
-  the offer by up to 3%, and the margins for references and copies take as much again.
+- A pool of six domains keeps its reserve of 1/16, although no file is stored twice. Without it, six targets of 16 MiB with one file of 95% of the offer
+  stayed degraded after the loss of a server; with it they are rebuilt. At 100% they stay degraded either way. A copy leaves a margin on each target, which
+  is 1/16 of such a small one and 1/64 of a large one. Large targets were not measured.

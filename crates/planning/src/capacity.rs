@@ -4,7 +4,7 @@ use stripefs_controller_state::record::compute_coded_size;
 use stripefs_controller_state::record::rebalance::scale_bytes;
 use stripefs_layout::{DEFAULT_COPY_COUNT, Geometry};
 
-/// A repack stores its file twice, so a rebuild by repacks leaves one part in this many free.
+/// A rebuild by repacks needs one part in this many for the targets' margins, and for writers that exceed the limit.
 const REPACK_SPACE_DIVISOR: u64 = 16;
 
 fn sum_bytes(sizes: &[u64]) -> u64 {
