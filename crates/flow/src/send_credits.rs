@@ -103,6 +103,11 @@ impl SendCredits {
         self.total.acquire_credit(flow, size).await
     }
 
+    /// For a coded write that a new generation has refused. It has waited for credit once, before all that wait now.
+    pub fn force_codeword_credit(&self, flow: Flow, size: u64) -> Credit {
+        self.total.force_credit(flow.class, size)
+    }
+
     /// Counts file data that is sent a second time.
     pub fn record_resend(&self, size: u64) {
         self.resent_bytes.fetch_add(size, Ordering::Relaxed);

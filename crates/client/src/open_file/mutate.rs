@@ -139,7 +139,7 @@ impl OpenFile {
         let mut page_ordering = PageOrdering::default();
         let loss_count = mutation.operation.is_uncompared_write_back().then(|| self.get_page_loss_count());
         let (mut codeword_credit, mut unused_credit, mut has_timed_out) = (None, None, false);
-        let (mut was_sent, mut transfer_count) = (false, 0);
+        let (mut was_sent, mut transfer_count, mut coded_generation) = (false, 0, None);
         let is_out_of_space = self.is_out_of_space.load(Relaxed);
         loop {
             // Nothing else may wait while it holds that credit.
@@ -210,11 +210,18 @@ impl OpenFile {
                 let size = coded_write.count_unstored_bytes(&view, get_inline_size(&mutation.operation));
                 if size > 0 && codeword_credit.is_none() {
                     let flow = Flow::for_attempt(self.id.0, transfer_count);
-                    codeword_credit = Some(context.shards.credits.acquire_codeword_credit(flow, size).await);
+                    let credits = &context.shards.credits;
+                    codeword_credit = Some(match coded_generation {
+                        Some(generation) if generation < view.get_generation() => {
+                            credits.force_codeword_credit(flow, size)
+                        }
+                        _ => credits.acquire_codeword_credit(flow, size).await,
+                    });
                     // The layout may have changed during the wait.
                     continue;
                 }
                 transfer_count += u64::from(size > 0);
+                coded_generation = Some(view.get_generation());
                 reference =
                     Box::pin(self.encode_write(&view, (object, &mutation.operation), coded_write)).await;
                 codeword_credit
