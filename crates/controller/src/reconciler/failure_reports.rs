@@ -14,7 +14,7 @@ use stripefs_protocol::metadata::{Problem, ProblemReport, RouteFailure};
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::CallError;
 
-use super::{Backoff, ObjectTracker, Reconciler, Step};
+use super::{Backoff, ObjectTracker, Reconciler, Step, WorkKind};
 
 /// Reports are repeated while their cause lasts.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
@@ -100,7 +100,13 @@ impl Reconciler {
         let Some(replica) = object.find_replica(id) else { return };
         // A server that is down says nothing about the link to it.
         if kind == FailureKind::Unreachable && cluster.is_reachable(replica.target) {
-            self.link_failures.push((object.get_primary().target, replica.target));
+            // A primary that reports itself reaches none of its members.
+            let primary = object.get_primary();
+            let peers = object
+                .replicas
+                .iter()
+                .filter(|peer| peer.id == id || (id == primary.id && object.is_member(peer.id)));
+            self.link_failures.extend(peers.map(|peer| (primary.target, peer.target)));
         }
         let heartbeat_count = cluster.get_server(replica.target).heartbeat_count;
         let tracker = self.get_tracker(object);
@@ -255,7 +261,9 @@ impl Reconciler {
         let min_copies = step.options.min_copies.max(1);
         let mut planner = FailoverPlanner { cluster, record, min_copies, seed, load: None };
         let mut full_objects = BTreeSet::new();
+        let is_admitted = self.has_waiting_request || self.admissions.is_admitted(WorkKind::Configuration);
         for object in &record.objects {
+            self.get_tracker(object).awaits_slots = false;
             if awaits_survivor_heartbeat(cluster, object) || awaits_read_only_lease(cluster, object) {
                 step.is_due(step.now + TICK_INTERVAL);
                 continue;
@@ -283,6 +291,10 @@ impl Reconciler {
             if let Some(plan) = plan
                 && step.is_due(reports.backoff.next_attempt)
             {
+                if !is_admitted && object.list_members().any(|member| cluster.is_available(member.target)) {
+                    tracker.awaits_slots = true;
+                    continue;
+                }
                 tracing::debug!(file = %step.file, object = %object.id, ?failures, ?plan, "reconfiguring");
                 reports.backoff.record_failure(step.now);
                 if failures.needs_other_primary {

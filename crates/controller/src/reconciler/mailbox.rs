@@ -34,6 +34,12 @@ pub enum Demand {
     },
 }
 
+impl Demand {
+    pub(super) fn may_block_request(&self) -> bool {
+        !matches!(self, Self::Scan | Self::LastWriterLeft | Self::Seal | Self::Relabel)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     /// Every object has committed this generation, which the record may not show yet.

@@ -139,6 +139,8 @@ struct ObjectTracker {
     damage: damage::DamageState,
     fill: fill::FillState,
     recode: recode::ObjectRecode,
+    /// Its next epoch waits for the slots of [`WorkKind::Configuration`].
+    awaits_slots: bool,
     /// A command that starts another epoch is planned or in flight.
     is_reconfiguring: bool,
 }
@@ -332,8 +334,7 @@ impl Reconciler {
         if !matches!(demand, Demand::Scan) {
             self.last_activity = now;
         }
-        self.has_waiting_request |=
-            !matches!(demand, Demand::Scan | Demand::LastWriterLeft | Demand::Seal | Demand::Relabel);
+        self.has_waiting_request |= demand.may_block_request();
         match demand {
             Demand::Check => {}
             Demand::Scan => {
@@ -361,6 +362,9 @@ impl Reconciler {
         self.plan_damage_changes(step);
         let observation_count = step.changes.len();
         self.plan_reconfigurations(step);
+        if self.objects.values().any(|tracker| tracker.awaits_slots) {
+            return;
+        }
         if step.changes.len() == observation_count
             && !self.plan_recount(step)
             && !self.plan_restore(step)

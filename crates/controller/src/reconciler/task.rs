@@ -22,6 +22,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::selection::has_queued_recovery;
 use super::{Action, Demand, Event, Mailbox, Reconciler, Step, WorkKind};
 use crate::Controller;
+use crate::scheduler::pacer::Pacer;
 use crate::scheduler::slots::{SlotPermit, SlotRequest};
 
 /// At this interval a file that is far back in a target's queue gives up its position in a full scan window,
@@ -58,6 +59,20 @@ pub(super) struct ReconcilerTask {
     slot_claims: BTreeMap<WorkKind, SlotClaim>,
 }
 
+/// Returns when `pacer` admits a step, or a request may wait for it.
+async fn wait_for_turn(pacer: &Pacer, mailbox: &Mailbox) {
+    let request = async {
+        while !mailbox.inbox.lock().demands.iter().any(Demand::may_block_request) {
+            mailbox.wake_signal.notified().await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = request => {}
+        () = pacer.wait_for_step() => {}
+    }
+}
+
 impl ReconcilerTask {
     pub fn new(
         controller: Arc<Controller>,
@@ -80,6 +95,9 @@ impl ReconcilerTask {
     pub async fn run_until_idle(mut self) {
         let mut completions = Vec::new();
         loop {
+            if !self.reconciler.has_waiting_request {
+                wait_for_turn(&self.controller.pacer, &self.mailbox).await;
+            }
             let delay = self.run_step(std::mem::take(&mut completions)).unwrap_or_else(|error| {
                 if error != FileError::StaleHandle.into() {
                     tracing::error!(file = %self.reconciler.file, %error, "cannot reconcile the file");

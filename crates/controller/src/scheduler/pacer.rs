@@ -41,6 +41,7 @@ const RATE_SHARE_INCREASE: f64 = 1.0 / 32.0;
 const RATE_DECREASE_FACTOR: f64 = 0.7;
 /// Times are reserved only this far ahead, so that a new rate also applies to those that already wait.
 const RESERVATION_HORIZON: Duration = Duration::from_millis(20);
+const BACKGROUND_STEPS_PER_ROUND: usize = 4;
 
 #[derive(Default)]
 struct Schedule {
@@ -65,6 +66,7 @@ pub struct Pacer {
     drain_positions: Semaphore,
     other_positions: Semaphore,
     enqueue_order_lock: tokio::sync::Mutex<()>,
+    step_positions: Semaphore,
 }
 
 impl Pacer {
@@ -78,6 +80,7 @@ impl Pacer {
             drain_positions: Semaphore::new(DRAIN_WEIGHT),
             other_positions: Semaphore::new(1),
             enqueue_order_lock: Default::default(),
+            step_positions: Semaphore::new(BACKGROUND_STEPS_PER_ROUND),
         }
     }
 
@@ -122,6 +125,13 @@ impl Pacer {
             if priority == CopyPriority::Drain { &self.drain_positions } else { &self.other_positions };
         let _position = positions.acquire().await;
         wait_in_queue(runtime, &self.admission_queue, |now| self.reserve_admission(now)).await;
+    }
+
+    /// Admits a few background steps of reconcilers in each round of the runtime's FIFO run queue. One failure wakes every
+    /// open file, and Raft's heartbeats would otherwise wait for all of their steps.
+    pub async fn wait_for_step(&self) {
+        let _position = self.step_positions.acquire().await;
+        tokio::task::yield_now().await;
     }
 
     /// Returns when the next request to queue a migration may proceed.
