@@ -45,8 +45,9 @@ fn is_configure(request: &StorageRequest) -> bool {
 }
 
 /// Each file has three objects and `SERVER_COUNT` shards.
-async fn create_open_files() -> (Setup, Vec<File>) {
-    let setup = Setup::start_with(SERVER_COUNT, |options| options.controller.target_slot_count = 1).await;
+async fn create_open_files(slot_count: u16) -> (Setup, Vec<File>) {
+    let setup =
+        Setup::start_with(SERVER_COUNT, |options| options.controller.target_slot_count = slot_count).await;
     let mut files = Vec::new();
     for index in 0..FILE_COUNT {
         let striping =
@@ -62,7 +63,7 @@ async fn create_open_files() -> (Setup, Vec<File>) {
 
 #[tokio::test(start_paused = true)]
 async fn files_that_are_closed_together_are_sealed_and_swept_a_few_at_a_time() {
-    let (setup, files) = create_open_files().await;
+    let (setup, files) = create_open_files(1).await;
     let (configurations, listings) = (CallLog::default(), CallLog::default());
     configurations.delay_calls(setup.cluster.metadata_link.as_ref().unwrap(), is_configure);
     for link in &setup.cluster.server_links {
@@ -78,24 +79,20 @@ async fn files_that_are_closed_together_are_sealed_and_swept_a_few_at_a_time() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_write_does_not_wait_for_the_failovers_of_idle_files() {
-    let (setup, files) = create_open_files().await;
-    let configurations = CallLog::default();
-    configurations.delay_calls(setup.cluster.metadata_link.as_ref().unwrap(), is_configure);
-    drop(setup.disconnect_server(0));
-    wait_until("the failovers begin", async || configurations.count_calls() > 0).await;
-    files[FILE_COUNT - 1].write_at(0, create_data(2, 3 * UNIT)).await.unwrap();
-    let earlier_count = configurations.count_calls();
-    sleep_seconds(3).await;
-    assert!(
-        2 * earlier_count < configurations.count_calls(),
-        "{earlier_count} of {}",
-        configurations.count_calls()
-    );
+async fn idle_files_fail_over_a_few_at_a_time_and_then_need_few_calls() {
+    // The second count limits nothing.
+    for (slot_count, expects_limit) in [(1, true), (100, false)] {
+        let (setup, _files) = create_open_files(slot_count).await;
+        let configurations = CallLog::default();
+        configurations.delay_calls(setup.cluster.metadata_link.as_ref().unwrap(), is_configure);
+        drop(setup.disconnect_server(0));
+        sleep_seconds(60).await;
+        let call_count = configurations.compute_max_concurrency();
+        assert_eq!(call_count <= FILE_COUNT * 2 / 3, expects_limit, "{call_count} concurrent calls");
 
-    sleep_seconds(60).await;
-    let start_count = configurations.count_calls();
-    sleep_seconds(30).await;
-    let call_count = configurations.count_calls() - start_count;
-    assert!(call_count <= 2 * FILE_COUNT, "idle files needed {call_count} calls in 30 s");
+        let start_count = configurations.count_calls();
+        sleep_seconds(30).await;
+        let call_count = configurations.count_calls() - start_count;
+        assert!(call_count <= 2 * FILE_COUNT, "idle files needed {call_count} calls in 30 s");
+    }
 }
