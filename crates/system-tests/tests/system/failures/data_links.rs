@@ -28,6 +28,12 @@ async fn a_primary_that_sends_no_data_is_replaced_instead_of_its_backup() {
     let one_round = 2 * stripefs_protocol::timing::SILENCE_TIMEOUT;
     timeout(one_round, file.write_at(0, create_data(2, UNIT))).await.unwrap().unwrap();
     sleep_seconds(10).await;
+    let Ok(StripingReport::File { objects, .. }) = client.get_striping(file.get_id()).await else {
+        panic!("the file has no layout")
+    };
+    assert_eq!(objects[0].replicas[0].server, backup.server);
+    // The former primary is a standby until the failure of its link is forgotten.
+    sleep_seconds(10).await;
     assert_eq!(get_replicas(&client, &file).await[0].server, backup.server);
 }
 
