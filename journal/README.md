@@ -51,6 +51,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Slow and saturated disks](slow-disks.md)
 - [A slow link that drops packets](lossy-links.md)
 - [Coded checkpoints on 62 servers with one core each](one-core-servers.md)
+- [One admission for background work](background-admission.md)
 - [Stalls of 0.1.0](stalls-0.1.0.md)
 
 ## Metadata

@@ -62,3 +62,7 @@ What remains is a write whose fragments are stored just when a restripe begins: 
 - **Chosen: both signals.** The two paths share only the server's link and CPUs.
 
 **Limits.** Only arriving data is timed, so a server that reads alone saturate paces nothing. Neither does one whose queue stays under 20 ms.
+
+**CPUs as the limit are not solved.** Six servers shared one CPU, 64 threads wrote, and another file of 900 MiB was restriped. The writers kept 37% and 63% of
+their rate, against 57% and 108% before; other load on the machine changed the rates threefold. No write took over 1.4 s. Probably the pacing never began,
+because a client's link windows keep the delay near 5 ms. The runs on 62 servers were not repeated.

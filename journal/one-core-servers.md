@@ -2,7 +2,7 @@
 
 **Conclusion.** This rehearsal of the 400-server runs found five faults in how CPUs and links are shared, which are fixed. One is open: background
 copies get their class's share only of disks, so on a saturated CPU they still halve a checkpoint's bandwidth, and writes take up to 7.8 s. The runs on
-400 servers wait for that.
+400 servers wait for that. [A later entry](background-admission.md#class-weights-for-links-and-cpus) has a fix for links, which was not run on these machines.
 
 [docs/operator/scaling.md](../docs/operator/scaling.md#62-servers) describes the machines and the load. Each row is one run of two jobs. **Background** means that four
 servers join, four drain, 5,000 files of 256 KiB migrate and 1 GiB is restored, all from second 5. The builds also differ in other work on the data path.
