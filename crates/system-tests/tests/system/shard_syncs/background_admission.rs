@@ -7,7 +7,7 @@ use stripefs_protocol::storage::StorageRequest;
 
 use super::*;
 
-const FILE_COUNT: usize = 100;
+const FILE_COUNT: usize = 300;
 const SERVER_COUNT: u8 = 6;
 /// The servers take this long for each measured call, so all that start within it are concurrent.
 const CALL_DELAY: Duration = Duration::from_millis(200);
@@ -88,7 +88,12 @@ async fn idle_files_fail_over_a_few_at_a_time_and_then_need_few_calls() {
         drop(setup.disconnect_server(0));
         sleep_seconds(60).await;
         let call_count = configurations.compute_max_concurrency();
-        assert_eq!(call_count <= FILE_COUNT * 2 / 3, expects_limit, "{call_count} concurrent calls");
+        // A slot has 16 calls, and work that has waited long may double that.
+        assert_eq!(
+            call_count <= 32 * usize::from(SERVER_COUNT),
+            expects_limit,
+            "{call_count} concurrent calls"
+        );
 
         let start_count = configurations.count_calls();
         sleep_seconds(30).await;
