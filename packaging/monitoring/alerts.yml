@@ -104,6 +104,13 @@ groups:
         annotations:
           summary: A disk has stopped completing writes.
           action: Check the disk and the server's kernel log.
+      - alert: StripefsFlashFailed
+        expr: max by (job, code) (stripefs_health_check_failing{code="FLASH_FAILED"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A server cannot use its flash directory, so its small writes are slow.
+          action: Check the device, its mount and its free space.
       - alert: StripefsScrubOverdue
         expr: max by (job, code) (stripefs_health_check_failing{code="SCRUB_OVERDUE"}) == 1
         for: 30m

@@ -164,9 +164,11 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         Server(ServerRequest::Heartbeat(request)) => {
             check_limit("target count", request.targets.len(), MAX_DISK_COUNT)
         }
-        Server(ServerRequest::ReportScrub(request)) => {
-            check_limit("target count", request.unverified_ages.len(), MAX_DISK_COUNT)
-        }
+        Server(ServerRequest::ReportTargets(request)) => check_limit(
+            "target count",
+            request.unverified_ages.len().max(request.flash.len()),
+            MAX_DISK_COUNT,
+        ),
         Server(ServerRequest::ReportProblems(request)) => {
             check_limit("report count", request.reports.len(), MAX_LIST_LENGTH)
         }

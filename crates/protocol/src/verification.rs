@@ -156,14 +156,16 @@ impl SharedCodewordSearch {
 
 /// Sent with each [`crate::metadata::ReportNode`] of a storage server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReportScrub {
+pub struct ReportTargets {
     pub server: ServerId,
-    /// No age should exceed this.
+    /// Of the scrub. No age should exceed it.
     pub period: Duration,
     /// For each target, the longest time for which any of its bytes has been neither verified nor written.
     pub unverified_ages: Vec<(TargetId, Duration)>,
+    /// For each target that has a flash directory.
+    pub flash: Vec<(TargetId, crate::flash::FlashStatus)>,
 }
 
 /// Returns the latest report of each storage server that has reported recently.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListScrubReports;
+pub struct ListTargetReports;

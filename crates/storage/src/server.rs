@@ -22,7 +22,7 @@ use stripefs_protocol::storage::{
     FindOutdatedReplicas, Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, ProbeServer, Read,
     ReadClock, StorageError, StorageRequest,
 };
-use stripefs_protocol::verification::{ListReplicaSlices, ReportScrub, RestoreFragment, VerifyReferences};
+use stripefs_protocol::verification::{ListReplicaSlices, ReportTargets, RestoreFragment, VerifyReferences};
 use stripefs_protocol::{AccessMode, Call, Capability, CapabilityKey, Frame};
 
 use stripefs_replication::{MutationRequest, RequestKind};
@@ -140,13 +140,17 @@ impl StorageServer {
     }
 
     /// Omits the targets that have failed.
-    pub fn get_scrub_report(&self) -> ReportScrub {
+    pub fn get_target_report(&self) -> ReportTargets {
         let targets = self.targets.iter().filter(|target| target.store.get_health() != DiskHealth::Failed);
         let ages = targets.filter_map(|target| Some((target.id, target.get_unverified_age()?)));
-        ReportScrub {
+        ReportTargets {
             server: self.id,
             period: self.node.options.scrub_period,
             unverified_ages: ages.collect(),
+            flash: self
+                .list_stores()
+                .filter_map(|(id, store)| Some((id, store.get_flash_status()?)))
+                .collect(),
         }
     }
 

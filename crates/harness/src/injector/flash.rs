@@ -28,7 +28,8 @@ impl Injector<'_> {
         for target in fs::read_dir(self.cluster.get_data_directory(node))? {
             let marker = target?.path().join(MARKER_NAME);
             if marker.exists() {
-                ensure!(self.cluster.start_node(node).is_err(), "{node} has started without its flash");
+                let result = self.cluster.start_node(node).and_then(|()| self.cluster.wait_until_ready(node));
+                ensure!(result.is_err(), "{node} has started without its flash");
                 fs::remove_file(marker)?;
             }
         }

@@ -7,7 +7,7 @@ use stripefs_layout::MigrationId;
 use stripefs_protocol::Frame;
 use stripefs_protocol::backup::{ReadBackupPart, RecordExistingBackups, StoreBackup};
 use stripefs_protocol::metadata::*;
-use stripefs_protocol::verification::{ListScrubReports, ListSharedSlices, ReportScrub, VerifyCodewords};
+use stripefs_protocol::verification::{ListSharedSlices, ListTargetReports, ReportTargets, VerifyCodewords};
 
 use super::Leader;
 use super::dispatch::encode_response;
@@ -88,7 +88,7 @@ impl Leader {
             Request::ListSharedSlices(request) => {
                 encode_response::<ListSharedSlices>(controller.list_shared_slices(request, None).await?)
             }
-            Request::ListScrubReports(_) => encode_response::<ListScrubReports>(self.list_scrub_reports()),
+            Request::ListTargetReports(_) => encode_response::<ListTargetReports>(self.list_target_reports()),
             Request::VerifyCodewords(request) => {
                 encode_response::<VerifyCodewords>(controller.verify_codewords(request).await?)
             }
@@ -189,7 +189,7 @@ impl Leader {
         self.read_applied_state(read).await
     }
 
-    pub fn list_scrub_reports(&self) -> Vec<ReportScrub> {
-        self.reports.lock().list_scrubs(self.runtime.get_boot_time())
+    pub fn list_target_reports(&self) -> Vec<ReportTargets> {
+        self.reports.lock().list_targets(self.runtime.get_boot_time())
     }
 }

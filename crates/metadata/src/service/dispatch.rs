@@ -7,7 +7,7 @@ use stripefs_consensus::View;
 use stripefs_controller_state::record::freed::{find_freed_write, list_freed_erasures};
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::*;
-use stripefs_protocol::verification::{ReportScrub, ScrubCodewords, ScrubSharedSlices};
+use stripefs_protocol::verification::{ReportTargets, ScrubCodewords, ScrubSharedSlices};
 use stripefs_protocol::{Call, Frame, OpenPermit};
 
 use super::Leader;
@@ -123,7 +123,7 @@ impl Leader {
                 | Administration::GetActivity(_)
                 | Administration::GetSlowCalls(_)
                 | Administration::ListNodes(_)
-                | Administration::ListScrubReports(_)
+                | Administration::ListTargetReports(_)
                 | Administration::ListRevokedNames(_),
             ) => Ok(()),
             // Removing the servers that are lost ends the wait for them.
@@ -342,9 +342,9 @@ impl Leader {
                 self.reports.lock().record_node(report, self.runtime.get_boot_time());
                 encode_response::<ReportNode>(())
             }
-            ServerRequest::ReportScrub(report) => {
-                self.reports.lock().record_scrub(report, self.runtime.get_boot_time());
-                encode_response::<ReportScrub>(())
+            ServerRequest::ReportTargets(report) => {
+                self.reports.lock().record_targets(report, self.runtime.get_boot_time());
+                encode_response::<ReportTargets>(())
             }
             ServerRequest::ScrubSharedSlices(ScrubSharedSlices { shard, listing }) => {
                 encode_response::<ScrubSharedSlices>(

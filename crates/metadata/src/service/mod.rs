@@ -46,7 +46,7 @@ use stripefs_protocol::Frame;
 use stripefs_protocol::metadata::{
     AdministrationRequest, ClusterStatus, MetadataError, MetadataRequest, SessionRequest, VersionRequest,
 };
-use stripefs_protocol::verification::ReportScrub;
+use stripefs_protocol::verification::ReportTargets;
 use stripefs_rpc::{Peer, Responder, Service, Transport};
 use stripefs_runtime::Runtime;
 use tokio::sync::Notify;
@@ -123,8 +123,8 @@ impl MetadataService {
     }
 
     /// Returns the recent reports of the storage servers, if this replica leads.
-    pub async fn list_scrub_reports(&self) -> Result<Vec<ReportScrub>, MetadataError> {
-        Ok(self.replica.get_leader().await?.list_scrub_reports())
+    pub async fn list_target_reports(&self) -> Result<Vec<ReportTargets>, MetadataError> {
+        Ok(self.replica.get_leader().await?.list_target_reports())
     }
 
     /// Ends the background tasks, as dropping the service does.

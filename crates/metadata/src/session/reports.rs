@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, ServerId, SessionId};
 use stripefs_protocol::metadata::*;
-use stripefs_protocol::verification::ReportScrub;
+use stripefs_protocol::verification::ReportTargets;
 
 /// Further nodes are not listed.
 const MAX_NODE_COUNT: usize = 65_536;
@@ -23,7 +23,7 @@ fn is_recent(arrival_time: BootTime, now: BootTime) -> bool {
 pub(crate) struct ReportTable {
     clients: BTreeMap<SessionId, (Arc<ReportActivity>, BootTime)>,
     nodes: BTreeMap<SocketAddr, (NodeStatus, BootTime)>,
-    scrubs: BTreeMap<ServerId, (ReportScrub, BootTime)>,
+    target_reports: BTreeMap<ServerId, (ReportTargets, BootTime)>,
     /// With the arrival time, the slowest first.
     slow_calls: Vec<(SessionId, SlowCall, BootTime)>,
 }
@@ -70,15 +70,15 @@ impl ReportTable {
         }
     }
 
-    pub fn record_scrub(&mut self, report: ReportScrub, now: BootTime) {
-        if self.scrubs.len() < MAX_NODE_COUNT {
-            self.scrubs.insert(report.server, (report, now));
+    pub fn record_targets(&mut self, report: ReportTargets, now: BootTime) {
+        if self.target_reports.len() < MAX_NODE_COUNT {
+            self.target_reports.insert(report.server, (report, now));
         }
     }
 
-    pub fn list_scrubs(&mut self, now: BootTime) -> Vec<ReportScrub> {
-        self.scrubs.retain(|_, (_, arrival_time)| is_recent(*arrival_time, now));
-        self.scrubs.values().map(|(report, _)| report.clone()).collect()
+    pub fn list_targets(&mut self, now: BootTime) -> Vec<ReportTargets> {
+        self.target_reports.retain(|_, (_, arrival_time)| is_recent(*arrival_time, now));
+        self.target_reports.values().map(|(report, _)| report.clone()).collect()
     }
 
     pub fn list_nodes(&mut self, now: BootTime) -> Vec<NodeStatus> {

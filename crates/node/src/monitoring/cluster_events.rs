@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stripefs_metadata::MetadataService;
 use stripefs_protocol::metadata::ClusterStatus;
-use stripefs_protocol::verification::ReportScrub;
+use stripefs_protocol::verification::ReportTargets;
 use tokio::time::{sleep, timeout};
 
 use super::health::{HealthCheck, Severity, list_health_checks};
@@ -18,8 +18,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// Returns `None` unless this replica leads.
 pub(super) async fn fetch_leader_status(
     service: &MetadataService,
-) -> Option<(ClusterStatus, Vec<ReportScrub>)> {
-    let status = async { tokio::try_join!(service.get_status(), service.list_scrub_reports()) };
+) -> Option<(ClusterStatus, Vec<ReportTargets>)> {
+    let status = async { tokio::try_join!(service.get_status(), service.list_target_reports()) };
     timeout(STATUS_TIMEOUT, status).await.ok()?.ok()
 }
 
@@ -55,8 +55,8 @@ pub async fn log_cluster_events(service: Arc<MetadataService>) {
     let mut previous: Option<(ClusterStatus, Vec<HealthCheck>)> = None;
     loop {
         sleep(POLL_INTERVAL).await;
-        previous = fetch_leader_status(&service).await.map(|(status, scrubs)| {
-            let checks = list_health_checks(&status, &scrubs);
+        previous = fetch_leader_status(&service).await.map(|(status, target_reports)| {
+            let checks = list_health_checks(&status, &target_reports);
             log_health_changes(previous.as_ref().map_or(&[], |(_, checks)| checks), &checks);
             previous.iter().for_each(|(previous, _)| log_server_changes(previous, &status));
             (status, checks)

@@ -1,7 +1,7 @@
 //! The metrics of the whole cluster, which only the metadata leader exports.
 
 use stripefs_protocol::metadata::{ClusterStatus, DrainProgress, ServerState, ServerStatus};
-use stripefs_protocol::verification::ReportScrub;
+use stripefs_protocol::verification::ReportTargets;
 
 use super::health::evaluate_health_checks;
 use super::scrape::Scrape;
@@ -12,8 +12,8 @@ fn get_progress(server: &ServerStatus) -> DrainProgress {
 }
 
 #[rustfmt::skip]
-pub(super) fn add_cluster_metrics(scrape: &Scrape, status: &ClusterStatus, scrubs: &[ReportScrub]) {
-    let checks = evaluate_health_checks(status, scrubs);
+pub(super) fn add_cluster_metrics(scrape: &Scrape, status: &ClusterStatus, target_reports: &[ReportTargets]) {
+    let checks = evaluate_health_checks(status, target_reports);
     let checks = checks.iter().map(|check| ([check.code, check.severity.get_name()], check.is_failing().into()));
     scrape.add_gauges("stripefs_health_check_failing", "1 while `stripefs status` shows the code.", ["code", "level"], checks);
 

@@ -7,9 +7,10 @@ use stripefs_layout::DEFAULT_COPY_COUNT;
 use stripefs_protocol::metadata::{
     ClusterStatus, DiskHealth, MetadataReplicaStatus, ServerState, ServerStatus, Suspension, TargetStatus,
 };
-use stripefs_protocol::verification::ReportScrub;
+use stripefs_protocol::verification::ReportTargets;
 use stripefs_terminal::output::{escape_text, join_items};
 
+use super::flash::list_flash_failures;
 use super::scrub::list_unverified_data;
 use super::servers::{describe_slowness, is_server_needed};
 
@@ -87,12 +88,12 @@ pub fn is_nearly_full(target: &TargetStatus) -> bool {
 }
 
 /// Returns the failing checks, errors first.
-pub fn list_health_checks(status: &ClusterStatus, scrubs: &[ReportScrub]) -> Vec<HealthCheck> {
-    evaluate_health_checks(status, scrubs).into_iter().filter(HealthCheck::is_failing).collect()
+pub fn list_health_checks(status: &ClusterStatus, target_reports: &[ReportTargets]) -> Vec<HealthCheck> {
+    evaluate_health_checks(status, target_reports).into_iter().filter(HealthCheck::is_failing).collect()
 }
 
 /// Returns all checks that the metadata leader can make.
-pub fn evaluate_health_checks(status: &ClusterStatus, scrubs: &[ReportScrub]) -> Vec<HealthCheck> {
+pub fn evaluate_health_checks(status: &ClusterStatus, target_reports: &[ReportTargets]) -> Vec<HealthCheck> {
     // The replicas of a removed server show as DATA_DEGRADED.
     let list_needed_servers = || {
         status
@@ -219,7 +220,14 @@ pub fn evaluate_health_checks(status: &ClusterStatus, scrubs: &[ReportScrub]) ->
         summarize_subjects(find_targets(|target| target.health == DiskHealth::Stalled)),
         "check the disk and the server's kernel log; `server declare-lost` ends the wait for one that hangs at the start",
     );
-    let overdue_data = list_unverified_data(status, scrubs).into_iter().filter(|data| data.age > data.period);
+    add_check(
+        Severity::Warning,
+        "FLASH_FAILED",
+        summarize_subjects(list_flash_failures(status, target_reports).into_iter()),
+        "the disks work without it; check the device, its mount and its free space",
+    );
+    let overdue_data =
+        list_unverified_data(status, target_reports).into_iter().filter(|data| data.age > data.period);
     add_check(
         Severity::Warning,
         "SCRUB_OVERDUE",
@@ -344,8 +352,9 @@ mod tests {
     #[test]
     fn targets_whose_data_is_older_than_their_servers_scrub_period_are_named_oldest_first() {
         let reports =
-            [(0, 2, 3), (1, 14, 14), (2, 14, 20)].map(|(index, period_days, age_days)| ReportScrub {
+            [(0, 2, 3), (1, 14, 14), (2, 14, 20)].map(|(index, period_days, age_days)| ReportTargets {
                 server: ServerId(index),
+                flash: Vec::new(),
                 period: std::time::Duration::from_hours(24 * period_days),
                 unverified_ages: vec![(
                     stripefs_layout::TargetId(index),

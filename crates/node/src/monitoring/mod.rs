@@ -3,6 +3,7 @@
 mod cluster_events;
 mod cluster_metrics;
 pub mod drains;
+pub mod flash;
 pub mod health;
 pub mod http;
 pub mod logging;

@@ -9,6 +9,7 @@ use stripefs_storage::StorageServer;
 
 use super::cluster_events::fetch_leader_status;
 use super::cluster_metrics::add_cluster_metrics;
+use super::flash::add_flash_metrics;
 use super::logging::LogCounters;
 use super::process::measure_process;
 use super::scrape::Scrape;
@@ -43,7 +44,7 @@ pub(super) async fn add_process_metrics(scrape: &Scrape, kind: NodeKind, log_cou
 pub async fn add_metadata_metrics(scrape: &Scrape, service: &MetadataService) {
     let status = fetch_leader_status(service).await;
     scrape.add_gauge("stripefs_metadata_leader", "1 if a quorum confirms that this replica leads.", status.is_some().into());
-    status.iter().for_each(|(status, scrubs)| add_cluster_metrics(scrape, status, scrubs));
+    status.iter().for_each(|(status, target_reports)| add_cluster_metrics(scrape, status, target_reports));
 }
 
 #[rustfmt::skip]
@@ -73,10 +74,11 @@ pub fn add_storage_metrics(scrape: &Scrape, server: &StorageServer) {
     add_target_gauges("stripefs_target_available_bytes", "What new writes may use.", |usage, _| usage.available_bytes);
     add_target_gauges("stripefs_target_stored_bytes", "Live file data.", |usage, _| usage.stored_bytes);
     add_target_gauges("stripefs_target_healthy", "0 if the disk has stalled or failed.", |_, health| (health == DiskHealth::Healthy).into());
-    let scrub = server.get_scrub_report();
-    let ages = scrub.unverified_ages.iter().map(|(id, age)| ([id.to_string()], age.as_secs()));
+    add_flash_metrics(scrape, server);
+    let report = server.get_target_report();
+    let ages = report.unverified_ages.iter().map(|(id, age)| ([id.to_string()], age.as_secs()));
     scrape.add_gauges("stripefs_target_unverified_age_seconds", "The longest time since any byte was written or scrubbed.", ["target"], ages);
-    scrape.add_gauge("stripefs_storage_scrub_period_seconds", "The limit of that age.", scrub.period.as_secs());
+    scrape.add_gauge("stripefs_storage_scrub_period_seconds", "The limit of that age.", report.period.as_secs());
 }
 
 #[rustfmt::skip]

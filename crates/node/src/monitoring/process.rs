@@ -46,9 +46,9 @@ pub async fn send_node_reports(
             tracing::debug!(%error, "cannot report the node's load");
         }
         if let Some(server) = server.as_ref().filter(|server| server.get_cluster_version().is_current())
-            && let Err(error) = metadata.call(server.get_scrub_report(), Some(REPORT_INTERVAL / 2)).await
+            && let Err(error) = metadata.call(server.get_target_report(), Some(REPORT_INTERVAL / 2)).await
         {
-            tracing::debug!(%error, "cannot report the scrub's progress");
+            tracing::debug!(%error, "cannot report the state of the targets");
         }
         interval.await;
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stripefs_layout::TargetId;
 use stripefs_protocol::metadata::ClusterStatus;
-use stripefs_protocol::verification::ReportScrub;
+use stripefs_protocol::verification::ReportTargets;
 use stripefs_terminal::output::escape_text;
 
 pub struct UnverifiedData<'a> {
@@ -24,10 +24,10 @@ impl UnverifiedData<'_> {
 /// Returns one entry for each target that has reported, oldest first.
 pub fn list_unverified_data<'a>(
     status: &'a ClusterStatus,
-    reports: &[ReportScrub],
+    reports: &[ReportTargets],
 ) -> Vec<UnverifiedData<'a>> {
     let mut entries = Vec::new();
-    for ReportScrub { server, period, unverified_ages } in reports {
+    for ReportTargets { server, period, unverified_ages, .. } in reports {
         let Some(server) = status.servers.iter().find(|status| status.id == *server) else { continue };
         let create_entry =
             |&(target, age)| UnverifiedData { server: &server.name, target, age, period: *period };

@@ -21,7 +21,7 @@ use crate::define_requests;
 use crate::metadata::archive::*;
 use crate::storage::CopyPriority;
 use crate::verification::{
-    CodewordCheck, ListScrubReports, ListSharedSlices, ReportScrub, SharedSlicePage, VerifyCodewords,
+    CodewordCheck, ListSharedSlices, ListTargetReports, ReportTargets, SharedSlicePage, VerifyCodewords,
 };
 
 define_requests! {
@@ -64,7 +64,7 @@ define_requests! {
         StoreBackup => (),
         RecordExistingBackups => (),
         FindPendingWork => Option<String>,
-        ListScrubReports => Vec<ReportScrub>,
+        ListTargetReports => Vec<ReportTargets>,
         ListSharedSlices => Option<SharedSlicePage>,
         DeclareTargetLost => (),
         GetSlowCalls => Vec<(stripefs_layout::SessionId, SlowCall)>,

@@ -13,7 +13,7 @@ use super::{
 use crate::archive::TierConfiguration;
 use crate::inventory::{MembershipSummary, ReportInventory, RestoreAncestry};
 use crate::object::{ObjectIdentity, ReplicaLocation};
-use crate::verification::{CodewordCheck, ReportScrub, ScrubCodewords, ScrubSharedSlices, SharedSlicePage};
+use crate::verification::{CodewordCheck, ReportTargets, ScrubCodewords, ScrubSharedSlices, SharedSlicePage};
 use crate::{CapabilityKey, define_requests};
 
 define_requests! {
@@ -25,7 +25,7 @@ define_requests! {
         ReportNode => (),
         ScrubCodewords => Option<CodewordCheck>,
         ReportInventory => (),
-        ReportScrub => (),
+        ReportTargets => (),
         ScrubSharedSlices => Option<SharedSlicePage>,
         ChoosePeer => Option<SocketAddr>,
     }

@@ -8,6 +8,7 @@ mod coded;
 mod disk_faults;
 mod extraction;
 mod fixture;
+mod flash;
 mod fsck;
 mod lifecycle;
 mod machines;

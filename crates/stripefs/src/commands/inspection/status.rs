@@ -10,6 +10,7 @@ use stripefs_cli_common::named_file::NamedFile;
 use stripefs_cli_common::server_list::{convert_to_json, format_servers};
 use stripefs_client::Administration;
 use stripefs_node::monitoring::drains::{DrainSummary, format_drains};
+use stripefs_node::monitoring::flash::FlashSummary;
 use stripefs_node::monitoring::health::{
     HealthCheck, describe_metadata_outage, get_overall_severity, list_health_checks,
 };
@@ -20,7 +21,7 @@ use stripefs_protocol::metadata::{
     ListUnreadableFiles, MetadataReplicaStatus, NodeStatus, ServerState, ServerStatus, TierStatus,
     UnreadableCause,
 };
-use stripefs_protocol::verification::{ListScrubReports, ReportScrub};
+use stripefs_protocol::verification::{ListTargetReports, ReportTargets};
 use stripefs_terminal::output::{escape_text, print_json, print_line};
 use stripefs_terminal::size::format_size;
 
@@ -104,7 +105,7 @@ pub struct Overview {
     pub nodes: Vec<NodeStatus>,
     pub damaged_files: Vec<NamedFile>,
     client_rate: Activity,
-    scrubs: Vec<ReportScrub>,
+    target_reports: Vec<ReportTargets>,
     /// The next step of an upgrade that is not finalized.
     upgrade_step: Option<String>,
 }
@@ -150,15 +151,23 @@ impl Overview {
             administration.call(request)
         )?;
         let damaged_files = NamedFile::look_up_all(administration, status.data.damaged_files.clone()).await?;
-        let (scrubs, upgrade_step) = match administration.fetch_cluster_version().await?.is_current() {
-            true => (administration.call(ListScrubReports).await?, None),
+        let (target_reports, upgrade_step) = match administration.fetch_cluster_version().await?.is_current()
+        {
+            true => (administration.call(ListTargetReports).await?, None),
             false => (Vec::new(), fetch_next_step(administration).await?),
         };
-        Ok(Self { status, nodes, damaged_files, client_rate: activity.total_rate, scrubs, upgrade_step })
+        Ok(Self {
+            status,
+            nodes,
+            damaged_files,
+            client_rate: activity.total_rate,
+            target_reports,
+            upgrade_step,
+        })
     }
 
     fn find_oldest_unverified_data(&self) -> Option<UnverifiedData<'_>> {
-        list_unverified_data(&self.status, &self.scrubs).into_iter().next()
+        list_unverified_data(&self.status, &self.target_reports).into_iter().next()
     }
 
     fn compute_copy_rate(&self) -> u64 {
@@ -168,7 +177,7 @@ impl Overview {
     pub fn convert_to_json(&self) -> Value {
         let mut document = convert_status(
             &self.status,
-            &list_health_checks(&self.status, &self.scrubs),
+            &list_health_checks(&self.status, &self.target_reports),
             &self.damaged_files,
         );
         document["space"] = json!(Space::sum_servers(&self.status.servers));
@@ -180,6 +189,7 @@ impl Overview {
             "age_seconds": data.age.as_secs(),
             "scrub_period_seconds": data.period.as_secs(),
         })));
+        document["flash"] = json!(FlashSummary::sum_reports(&self.target_reports));
         document["pending_upgrade_step"] = json!(self.upgrade_step);
         document["throughput"] = convert_rate(&self.client_rate);
         document["throughput"]["copied_bytes_per_second"] = self.compute_copy_rate().into();
@@ -231,6 +241,7 @@ impl Overview {
         lines.extend(
             oldest.map(|data| format!("scrub: the oldest unverified data is on {}", data.format_text())),
         );
+        lines.extend(FlashSummary::sum_reports(&self.target_reports).map(|sum| sum.format_text()));
         lines.extend(status.tier.iter().map(|TierStatus { location, totals, .. }| {
             format!(
                 "archive: {} files archived, {} released ({}), in {}",
@@ -257,7 +268,7 @@ impl Overview {
         let servers: Vec<_> =
             self.status.servers.iter().filter(|server| server.state != ServerState::Removed).collect();
         let (mut lines, data_lines) =
-            (format_health(&list_health_checks(&self.status, &self.scrubs)), self.format_data());
+            (format_health(&list_health_checks(&self.status, &self.target_reports)), self.format_data());
         lines.extend(self.format_services(&servers));
         let mut drain_lines = format_drains(&servers);
         if drain_lines.len() > MAX_DRAIN_LINE_COUNT {
@@ -338,10 +349,11 @@ mod tests {
                 damaged_files: Vec::new(),
                 client_rate: Activity::default(),
                 upgrade_step: Some("run `stripefs upgrade finalize`".into()),
-                scrubs: vec![ReportScrub {
+                target_reports: vec![ReportTargets {
                     server: Default::default(),
                     period: std::time::Duration::MAX,
                     unverified_ages: vec![Default::default()],
+                    flash: vec![Default::default()],
                 }],
             };
             assert!(overview.format_text().lines().count() <= SCREEN_LINE_COUNT);
