@@ -29,6 +29,10 @@ pub(super) trait File: Send + Sync {
     /// Extends a file of zeros to `length` bytes of zeros, and reserves their space.
     fn allocate_bytes(&self, length: u64) -> io::Result<()>;
     fn flush_data(&self) -> io::Result<()>;
+    /// Writes the dirty pages, without making them durable. An error counts as that of a flush.
+    fn write_back_pages(&self) -> io::Result<()> {
+        Ok(())
+    }
     /// Starts to read `length` bytes at `offset` into the cache, and no others.
     fn prefetch_range(&self, offset: u64, length: u64);
     /// Returns whether the byte at `offset` is known to be absent from the cache. It may start to load its page.
@@ -232,6 +236,19 @@ impl File for fs::File {
 
     fn flush_data(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn write_back_pages(&self) -> io::Result<()> {
+        // SAFETY: the call takes no pointer.
+        let result = unsafe {
+            libc::sync_file_range(
+                self.as_raw_fd(),
+                0,
+                0,
+                libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER,
+            )
+        };
+        if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 
     fn prefetch_range(&self, offset: u64, length: u64) {

@@ -164,6 +164,10 @@ impl File for Monitored<dyn File> {
         self.inner.flush_data()
     }
 
+    fn write_back_pages(&self) -> io::Result<()> {
+        self.inner.write_back_pages()
+    }
+
     fn prefetch_range(&self, offset: u64, length: u64) {
         self.monitor.measure_call(|| self.inner.prefetch_range(offset, length))
     }

@@ -129,6 +129,8 @@ impl Engine {
             (mem::take(&mut state.waiting), state.last_counter);
         state.running = Some((Instant::now(), journal_bytes));
         let result = MutexGuard::unlocked(&mut state, || {
+            let needs_turn = self.flash.is_active() && self.scheduler.is_seek_bound();
+            let _turn = needs_turn.then(|| self.scheduler.start_write_turn());
             self.flush_segments(&files, has_new_file)?;
             write_watermark(&*self.watermark, self.nonce, last_counter)
                 .map(|()| destager.disk_counter.store(last_counter, Ordering::Release))

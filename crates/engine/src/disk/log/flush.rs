@@ -13,6 +13,7 @@ impl Engine {
     pub fn flush_segments(&self, files: &[Arc<SegmentFile>], has_new_file: bool) -> io::Result<()> {
         // All data goes first, so that the first flush and its commit of the file system's journal cover all files.
         files.iter().try_for_each(|file| file.write_buffered_data())?;
+        files.iter().filter(|_| files.len() > 1).try_for_each(|file| file.write_back_pages())?;
         files.iter().try_for_each(|file| file.flush_data())?;
         if has_new_file { self.directory.flush_names() } else { Ok(()) }
     }

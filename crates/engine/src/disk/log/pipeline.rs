@@ -417,10 +417,8 @@ impl Pipeline {
 
     fn run_flush_stage(&self, engine: &Engine, state: &mut StateGuard<'_>) {
         state.flush_start = Some(Instant::now());
-        // The changes that arrive during the reads' slice join this flush.
-        let turn = engine
-            .scheduler
-            .is_seek_bound()
+        // The changes that arrive during the reads' slice join this flush. With flash, only a destage needs a turn.
+        let turn = (engine.scheduler.is_seek_bound() && !engine.flash.is_active())
             .then(|| self.run_unlocked(engine, state, || engine.scheduler.start_write_turn()));
         if state.last_flush_duration >= MIN_SLOW_FLUSH_DURATION {
             self.gather_changes(engine, state);

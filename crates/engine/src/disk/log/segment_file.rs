@@ -113,6 +113,10 @@ impl SegmentFile {
         self.file.flush_data()
     }
 
+    pub fn write_back_pages(&self) -> io::Result<()> {
+        self.file.write_back_pages()
+    }
+
     pub fn is_direct(&self) -> bool {
         self.buffer.is_some()
     }
