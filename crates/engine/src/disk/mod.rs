@@ -155,6 +155,11 @@ impl DiskStore {
         self.engine.reclamation_signal.notify_thread();
     }
 
+    /// Makes the target independent of its flash directory, as dropping the store does. Writes to the disk.
+    pub fn detach_flash(&self) {
+        self.engine.detach_flash();
+    }
+
     /// Calls `observer` with each new durable counter, before the changes complete. Only the first call has an effect.
     pub fn set_flush_observer(&self, observer: impl Fn(u64) + Send + Sync + 'static) {
         _ = self.engine.flush_observer.set(Box::new(observer));

@@ -15,6 +15,7 @@ use stripefs_protocol::metadata::ListRevokedNames;
 use stripefs_protocol::storage::StorageError;
 use stripefs_protocol::timing::MEMBERSHIP_POLL_INTERVAL;
 use stripefs_rpc::{Listener, MetadataClient, RevocationFilter, TlsTransport, follow_membership};
+use stripefs_runtime::Runtime;
 use stripefs_storage::{StorageOptions, StorageServer};
 
 use self::pending_targets::PendingTargets;
@@ -32,6 +33,7 @@ use crate::monitoring::node_metrics::add_storage_metrics;
 use crate::monitoring::send_node_reports;
 
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
+const DETACH_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Recovers all targets in parallel, and leaves out those whose disk is damaged, unless all are.
 ///
@@ -123,6 +125,17 @@ fn activate_target(disk: &DiskStore, directory: &Path) {
         }
     }
     disk.start_reclamation();
+}
+
+/// Lets the targets start again without their flash directory.
+async fn detach_flash(runtime: &Runtime, targets: &[(PathBuf, Arc<DiskStore>)]) {
+    let stores =
+        targets.iter().map(|(_, disk)| disk.clone()).filter(|disk| disk.get_flash_status().is_some());
+    let tasks =
+        futures::future::join_all(stores.map(|disk| runtime.run_blocking(move || disk.detach_flash())));
+    if tokio::time::timeout(DETACH_TIMEOUT, tasks).await.is_err() {
+        tracing::error!("a disk or the flash device hangs, so the next start needs the flash directory");
+    }
 }
 
 async fn follow_revocations(
@@ -255,9 +268,11 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 configuration.get_directory().into(),
             ));
             runtime.spawn(listener.serve(filter));
-            anyhow::Ok((server, metadata, pending))
+            anyhow::Ok((server, metadata, pending, targets))
         };
-        let Some((server, metadata, mut pending)) = context.run_until_signal(start).await.transpose()? else {
+        let Some((server, metadata, mut pending, targets)) =
+            context.run_until_signal(start).await.transpose()?
+        else {
             return Ok(());
         };
         let source = server.clone();
@@ -279,10 +294,11 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 }
             }
         };
-        if let Some(error) = context.run_until_signal(serve).await {
-            return Err(error);
+        let error = context.run_until_signal(serve).await;
+        if error.is_none() {
+            server.report_stop(&metadata).await;
         }
-        server.report_stop(&metadata).await;
-        Ok(())
+        detach_flash(&runtime, &targets).await;
+        error.map_or(Ok(()), Err)
     })
 }

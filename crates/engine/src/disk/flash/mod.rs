@@ -9,7 +9,7 @@ mod destage;
 mod journal;
 
 use std::io;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -45,13 +45,21 @@ pub(super) struct Flash {
     pub device: Option<FlashDevice>,
     /// `Some` while the disk has the marker. Locked during each write to flash, and before the destager's lock.
     attachment: Mutex<Option<Attachment>>,
+    /// The target is stopping. Changes under the lock of `attachment`.
+    is_detached: AtomicBool,
     status: Mutex<FlashStatus>,
     pub signal: Signal,
 }
 
 impl Flash {
     pub fn new(device: Option<FlashDevice>) -> Self {
-        Self { device, attachment: Mutex::default(), status: Mutex::default(), signal: Signal::default() }
+        Self {
+            device,
+            attachment: Mutex::default(),
+            is_detached: AtomicBool::new(false),
+            status: Mutex::default(),
+            signal: Signal::default(),
+        }
     }
 
     pub fn is_active(&self) -> bool {
@@ -91,6 +99,7 @@ impl Engine {
             slot_file::write_value(&*binding.label_file, &self.label.get_label()).map(|()| binding)
         };
         match binding.and_then(write_label) {
+            Ok(binding) if self.flash.is_detached.load(Ordering::Relaxed) => binding.remove_files(),
             Ok(binding) => {
                 create_marker(&*self.directory)?;
                 let mut status = self.flash.status.lock();
@@ -114,9 +123,11 @@ impl Engine {
         Ok(())
     }
 
-    /// Follows the last batch. A failed target keeps its journal for the next start.
+    /// Sends all later flushes to the disk. A failed target keeps its journal for the next start.
     pub fn detach_flash(&self) {
-        _ = self.run_critical_io(|| self.release_attachment(&mut self.flash.attachment.lock()));
+        let mut attachment = self.flash.attachment.lock();
+        self.flash.is_detached.store(true, Ordering::Relaxed);
+        _ = self.run_critical_io(|| self.release_attachment(&mut attachment));
     }
 
     /// Nothing is lost, since the page cache has all that the journal has.

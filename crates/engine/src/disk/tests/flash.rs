@@ -158,6 +158,16 @@ fn a_stopped_target_needs_no_flash_and_leaves_no_file_there() {
 }
 
 #[test]
+fn a_detached_target_keeps_working_and_never_attaches_again() {
+    let (disk, _flash, store) = create_store();
+    write_range(&store, REPLICA, 1, 0..1000);
+    store.detach_flash();
+    store.engine.attach_flash().unwrap();
+    write_range(&store, REPLICA, 2, 1000..2000);
+    assert_eq!(count_entries(&open_without_maintenance(&lose_power(&disk)).unwrap()), 2);
+}
+
+#[test]
 fn a_label_survives_on_flash_and_a_new_process_is_listed_on_the_disk_at_once() {
     let (disk, _flash, store) = create_store();
     let first = DiskLabel { incarnations: vec![1], ..DiskLabel::default() };
