@@ -60,7 +60,9 @@ impl Injector<'_> {
             FaultKind::FailFlash => {
                 self.flash_disks[&node].shut_down()?;
                 thread::sleep(EXPOSURE_DURATION);
-                self.stop_abruptly(node)?;
+                self.cluster.kill_node(node)?;
+                self.flash_disks[&node].remount_image()?;
+                self.cut_power(&[node])?;
             }
             _ => unreachable!("{kind:?} is no fault of flash"),
         }
