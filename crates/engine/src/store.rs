@@ -246,6 +246,11 @@ pub trait Store: Send + Sync + 'static {
         false
     }
 
+    /// Returns the seeks and the bytes of the sorted reads that the disk has completed since the last call.
+    fn take_sorted_read_totals(&self) -> (u64, u64) {
+        (0, 0)
+    }
+
     /// Returns a future if [`Self::read_fragment`] would now wait for its turn at the disk. After it, the read waits only for
     /// its transfer. So the disk can sort more reads than there are threads. Reads the disk.
     fn schedule_fragment_read(

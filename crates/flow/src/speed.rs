@@ -161,6 +161,14 @@ impl SpeedMeter {
         self.state.lock().seek_count += seek_count as f64;
     }
 
+    /// Notes what the disk has done for other callers. The requests that have waited for it say nothing against its speed.
+    pub fn record_competing_work(&self, seek_count: u64, size: u64) {
+        let mut state = self.state.lock();
+        if !state.start_times.is_empty() {
+            state.seek_count += seek_count as f64 + size as f64 / SEEK_BYTES as f64;
+        }
+    }
+
     /// Returns how long the oldest unfinished request has waited.
     pub fn get_queue_age(&self, now: BootTime) -> Duration {
         self.state
@@ -198,6 +206,24 @@ mod tests {
 
     fn get_time(milliseconds: u64) -> BootTime {
         BootTime::default() + Duration::from_millis(milliseconds)
+    }
+
+    #[test]
+    fn small_writes_that_wait_for_reads_make_only_a_slow_disk_seem_slow() {
+        let find_result = |read_bytes_per_step| {
+            let meter = SpeedMeter::new(THRESHOLD);
+            let mut number = meter.start_request(get_time(0));
+            for step in 1..=40 {
+                meter.record_competing_work(1, read_bytes_per_step);
+                meter.get_speed(get_time(100 * step));
+                if step % 5 == 0 {
+                    let next = meter.start_request(get_time(100 * step));
+                    meter.finish_request(std::mem::replace(&mut number, next), 0, get_time(100 * step));
+                }
+            }
+            find_slowdown(meter.get_speed(get_time(4000)), 200 * MIB)
+        };
+        assert_eq!([16 * MIB, MIB].map(find_result), [None, Some(Slowdown::Severe)]);
     }
 
     #[test]

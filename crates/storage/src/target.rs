@@ -428,6 +428,8 @@ impl Target {
             }
             let now = runtime.get_boot_time();
             self.adapt_read_window();
+            let (seek_count, read_bytes) = self.store.take_sorted_read_totals();
+            self.write_meter.record_competing_work(seek_count, read_bytes);
             self.read_meter.record_seeks(self.store.take_seek_count());
             self.repairs.expire_reservations(now);
             self.syncs.discard_abandoned_syncs(now);

@@ -432,6 +432,10 @@ impl Store for DiskStore {
         self.engine.scheduler.is_seek_bound()
     }
 
+    fn take_sorted_read_totals(&self) -> (u64, u64) {
+        self.engine.scheduler.take_load_totals()
+    }
+
     fn schedule_fragment_read(
         &self,
         replica: ReplicaId,

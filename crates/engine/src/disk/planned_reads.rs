@@ -37,6 +37,19 @@ impl Engine {
         (8 * seek_count > blobs.len()).then_some(band_length)
     }
 
+    /// Like [`BlobReader::prefetch_parts`], but waits for their turn at a disk that is bound by seeks.
+    pub(super) fn request_parts(
+        &self,
+        reader: &mut BlobReader,
+        parts: impl Iterator<Item = (Blob, Range<u64>)>,
+    ) {
+        if self.scheduler.is_seek_bound() {
+            self.schedule_parts(reader, parts)
+        } else {
+            reader.prefetch_parts(parts)
+        }
+    }
+
     /// Waits until the scheduler has requested the given bytes of each blob, which `reader` then reads from the page cache.
     fn schedule_parts(&self, reader: &mut BlobReader, parts: impl Iterator<Item = (Blob, Range<u64>)>) {
         reader.0.is_buffered = true;

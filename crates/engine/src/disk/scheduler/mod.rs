@@ -52,6 +52,8 @@ struct State {
     queue: ReadQueue,
     /// Of the requests for which no thread waits.
     wakers: BTreeMap<u64, Waker>,
+    /// The seeks and the bytes of the completed loads.
+    load_totals: (u64, u64),
     is_stopping: bool,
 }
 
@@ -90,6 +92,7 @@ impl DiskScheduler {
                 detector,
                 queue,
                 wakers: BTreeMap::new(),
+                load_totals: (0, 0),
                 is_stopping: false,
             })),
             is_seek_bound: AtomicBool::new(false),
@@ -112,6 +115,10 @@ impl DiskScheduler {
             detector.finish_read(true, now);
         }
         self.is_seek_bound.store(true, Ordering::Relaxed);
+    }
+
+    pub fn take_load_totals(&self) -> (u64, u64) {
+        std::mem::take(&mut self.state.lock().load_totals)
     }
 
     pub fn get_read_mode(&self) -> ReadMode {
@@ -264,13 +271,13 @@ impl Engine {
                     && let Some((seek_duration, transfer_duration)) =
                         MutexGuard::unlocked(&mut state, || load.wait_for_completion(idle_time))
                 {
+                    let size = load.offsets.end - load.offsets.start;
+                    state.load_totals.0 += u64::from(load.needs_seek);
+                    state.load_totals.1 += size;
                     if load.needs_seek {
                         state.queue.costs.record_seek(seek_duration);
                     }
-                    state
-                        .queue
-                        .costs
-                        .record_transfer(load.offsets.end - load.offsets.start, transfer_duration);
+                    state.queue.costs.record_transfer(size, transfer_duration);
                 }
                 state.queue.finish_load();
                 idle_time = Instant::now();

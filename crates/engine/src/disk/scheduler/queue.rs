@@ -5,10 +5,12 @@ use std::time::{Duration, Instant};
 
 use super::SegmentRange;
 use super::costs::ReadCosts;
-use super::read_ahead::ReadAhead;
+use super::read_ahead::{ReadAhead, WINDOW_BYTES};
 
 /// The disk time that reads get between two turns of the log. No more than this is in the disk's own queue either.
 pub(super) const SLICE_DURATION: Duration = Duration::from_millis(100);
+/// Enough to keep the disk busy. Each step of a checkpoint or of the file system's own I/O waits behind these bytes.
+const MAX_RUNNING_BYTES: u64 = 3 * WINDOW_BYTES / 2;
 /// Once in each slice, the elevator jumps to the oldest request if that has waited this long.
 const DEADLINE: Duration = SLICE_DURATION;
 /// With this many ranges waiting, no stream is read ahead: it would delay them all, and they form runs by themselves.
@@ -129,7 +131,11 @@ impl ReadQueue {
             WriteTurn::Requested => self.slice_duration < SLICE_DURATION,
             WriteTurn::Running(start_time) => now >= start_time + TURN_TIMEOUT,
         };
-        has_turn && self.running.iter().map(|load| load.estimated_duration).sum::<Duration>() < SLICE_DURATION
+        let running_bytes: u64 =
+            self.running.iter().map(|load| load.range.offsets.end - load.range.offsets.start).sum();
+        has_turn
+            && (running_bytes < MAX_RUNNING_BYTES || self.running.len() < 2)
+            && self.running.iter().map(|load| load.estimated_duration).sum::<Duration>() < SLICE_DURATION
     }
 
     /// Returns the next load, which the caller submits and then passes to [`Self::release_requests`].

@@ -180,7 +180,7 @@ impl Engine {
         'groups: for (index, group) in groups.iter().enumerate() {
             // The disk reads the small parts of the next group while this one is written.
             for group in groups.iter().take(index + 2).skip(if index == 0 { 0 } else { index + 1 }) {
-                reader.prefetch_parts(group.iter().map(|part| (part.blob, part.range.clone())));
+                self.request_parts(&mut reader, group.iter().map(|part| (part.blob, part.range.clone())));
             }
             let mut copies = VecDeque::with_capacity(group.len());
             for part in *group {
