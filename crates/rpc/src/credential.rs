@@ -173,6 +173,8 @@ impl Credential {
             .with_single_cert(vec![certificate], key)?;
         server_config.send_tls13_tickets = 0;
         server_config.time_provider = Arc::new(FixedTime);
+        // For the record layer.
+        (client_config.enable_secret_extraction, server_config.enable_secret_extraction) = (true, true);
         Ok(Self {
             pem,
             cluster_id,

@@ -31,7 +31,7 @@ pub(super) async fn connect_tls<R: AsyncRead + Unpin, W: AsyncWrite + Unpin>(
     };
     exchange_records(&mut connection, &mut stream).await?;
     let certificate = get_peer_certificate(&connection)?;
-    Ok((create_streams(connection, stream), certificate))
+    Ok((create_streams(connection, stream)?, certificate))
 }
 
 fn get_peer_certificate(connection: &rustls::CommonState) -> io::Result<CertificateDer<'static>> {
@@ -47,7 +47,7 @@ pub(super) async fn accept_tls<R: AsyncRead + Unpin, W: AsyncWrite + Unpin>(
     let mut connection = UnbufferedServerConnection::new(config).map_err(convert_tls_error)?;
     exchange_records(&mut connection, &mut stream).await?;
     let certificate = get_peer_certificate(&connection)?;
-    Ok((create_streams(connection, stream), certificate))
+    Ok((create_streams(connection, stream)?, certificate))
 }
 
 /// Reads no byte past the handshake's last record, so the `RecordReader` gets all later ones.

@@ -1,26 +1,26 @@
-//! The state of rustls, which the two directions of a connection share. It is locked for one record at a time.
+//! What the two directions of a connection share: the key schedule, which stays in rustls, and its state.
 
 use std::io;
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
+use rustls::kernel::KernelConnection;
 use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
-use rustls::unbuffered::{ConnectionState, UnbufferedConnectionCommon, UnbufferedStatus};
+use rustls::unbuffered::{UnbufferedConnectionCommon, UnbufferedStatus};
+use rustls::{ConnectionTrafficSecrets, Error, ExtractedSecrets};
 
 use crate::tls::wire::{convert_tls_error, create_protocol_error};
 
-/// The type and version of every record after the handshake. rustls authenticates these, and not the received ones.
-const PROTECTED_RECORD_PREFIX: [u8; 3] = [23, 3, 3];
-
-/// A client's or a server's connection. rustls has no trait for their common method.
+/// A client's or a server's connection. rustls has no trait for their common methods.
 pub(in crate::tls) trait Endpoint:
-    Deref<Target = UnbufferedConnectionCommon<Self::Side>> + Send + 'static
+    Deref<Target = UnbufferedConnectionCommon<Self::Side>>
 {
-    type Side;
+    type Side: Send + 'static;
 
     fn process_records<'c, 'i>(&'c mut self, input: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Self::Side>;
+    fn extract_secrets(self) -> Result<(ExtractedSecrets, KernelConnection<Self::Side>), Error>;
 }
 
 impl Endpoint for UnbufferedClientConnection {
@@ -28,6 +28,10 @@ impl Endpoint for UnbufferedClientConnection {
 
     fn process_records<'c, 'i>(&'c mut self, input: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Self::Side> {
         self.process_tls_records(input)
+    }
+
+    fn extract_secrets(self) -> Result<(ExtractedSecrets, KernelConnection<Self::Side>), Error> {
+        self.dangerous_into_kernel_connection()
     }
 }
 
@@ -37,66 +41,51 @@ impl Endpoint for UnbufferedServerConnection {
     fn process_records<'c, 'i>(&'c mut self, input: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Self::Side> {
         self.process_tls_records(input)
     }
-}
 
-/// After one error, every call fails: returning later records would cut the refused one out of the stream.
-pub(super) trait Session: Send + Sync {
-    /// Writes a record with `content` to `output`, after a key update if one is due. Returns their size.
-    fn encrypt_record(&self, content: &[u8], output: &mut [u8]) -> io::Result<usize>;
-    /// Passes the application data of one whole `record`, if it has any, to `consume_data`.
-    fn decrypt_record(&self, record: &mut [u8], consume_data: &mut dyn FnMut(&[u8])) -> io::Result<()>;
-}
-
-/// `None` after an error, because rustls can panic if it then gets other input.
-struct SharedEndpoint<E>(Mutex<Option<E>>);
-
-impl<E> SharedEndpoint<E> {
-    fn use_endpoint<T>(&self, operation: impl FnOnce(&mut E) -> io::Result<T>) -> io::Result<T> {
-        let mut slot = self.0.lock();
-        let endpoint =
-            slot.as_mut().ok_or_else(|| create_protocol_error("an earlier TLS record was refused"))?;
-        operation(endpoint).inspect_err(|_| *slot = None)
+    fn extract_secrets(self) -> Result<(ExtractedSecrets, KernelConnection<Self::Side>), Error> {
+        self.dangerous_into_kernel_connection()
     }
 }
 
-impl<E: Endpoint> Session for SharedEndpoint<E> {
-    fn encrypt_record(&self, content: &[u8], output: &mut [u8]) -> io::Result<usize> {
-        self.use_endpoint(|endpoint| {
-            match endpoint.process_records(&mut []).state.map_err(convert_tls_error)? {
-                ConnectionState::WriteTraffic(mut traffic) => {
-                    traffic.encrypt(content, output).map_err(io::Error::other)
-                }
-                state => Err(create_protocol_error(format!("cannot send in the TLS state {state:?}"))),
-            }
-        })
-    }
+/// The sequence number of the next record, and the key for it.
+pub(super) type TrafficSecret = (u64, ConnectionTrafficSecrets);
 
-    fn decrypt_record(&self, record: &mut [u8], consume_data: &mut dyn FnMut(&[u8])) -> io::Result<()> {
-        let record_size = record.len();
-        self.use_endpoint(|endpoint| {
-            if !record.starts_with(&PROTECTED_RECORD_PREFIX) {
-                return Err(create_protocol_error("a TLS record has an unexpected type or version"));
-            }
-            let UnbufferedStatus { mut discard, state } = endpoint.process_records(record);
-            match state.map_err(convert_tls_error)? {
-                ConnectionState::ReadTraffic(mut traffic) => {
-                    while let Some(data) = traffic.next_record().transpose().map_err(convert_tls_error)? {
-                        discard += data.discard;
-                        consume_data(data.payload);
-                    }
-                }
-                ConnectionState::WriteTraffic(_) => {}
-                _ => return Err(io::ErrorKind::UnexpectedEof.into()),
-            }
-            // rustls would need the rest again in each call, also in those that send.
-            if discard != record_size {
-                return Err(create_protocol_error("a TLS message after the handshake spans several records"));
-            }
-            Ok(())
-        })
-    }
+pub(super) enum Direction {
+    Send,
+    Receive,
 }
 
-pub(super) fn create_session(endpoint: impl Endpoint) -> Arc<dyn Session> {
-    Arc::new(SharedEndpoint(Mutex::new(Some(endpoint))))
+type KeySchedule = Box<dyn FnMut(Direction) -> Result<TrafficSecret, Error> + Send>;
+
+pub(super) struct Session {
+    key_schedule: Mutex<KeySchedule>,
+    has_failed: AtomicBool,
+    /// The peer has asked for a new key for the records that it receives.
+    pub is_update_requested: AtomicBool,
+}
+
+impl Session {
+    pub fn new<Side: Send + 'static>(mut connection: KernelConnection<Side>) -> Self {
+        let update_secret = move |direction| match direction {
+            Direction::Send => connection.update_tx_secret(),
+            Direction::Receive => connection.update_rx_secret(),
+        };
+        Self {
+            key_schedule: Mutex::new(Box::new(update_secret)),
+            has_failed: AtomicBool::new(false),
+            is_update_requested: AtomicBool::new(false),
+        }
+    }
+
+    pub fn derive_next_secret(&self, direction: Direction) -> io::Result<TrafficSecret> {
+        (self.key_schedule.lock())(direction).map_err(convert_tls_error)
+    }
+
+    /// After one error, every call fails: returning later records would cut the refused one out of the stream.
+    pub fn run_unless_failed<T>(&self, operation: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        if self.has_failed.load(Ordering::Relaxed) {
+            return Err(create_protocol_error("an earlier TLS record was refused"));
+        }
+        operation().inspect_err(|_| self.has_failed.store(true, Ordering::Relaxed))
+    }
 }

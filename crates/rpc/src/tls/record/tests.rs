@@ -26,8 +26,7 @@ type Streams = (RecordReader<ReadHalf<DuplexStream>>, RecordWriter<WriteHalf<Dup
 
 /// Returns a rustls client and a server with these streams, whose pipe holds `pipe_size` bytes.
 async fn connect_peers(pipe_size: usize) -> (TlsStream<DuplexStream>, Streams) {
-    let mut credential = Authority::generate().unwrap().issue_credential(Role::Server, "node").unwrap();
-    Arc::make_mut(&mut credential.client_config).enable_secret_extraction = true;
+    let credential = Authority::generate().unwrap().issue_credential(Role::Server, "node").unwrap();
     let (client, server) = duplex(pipe_size);
     let (client, server) = tokio::join!(
         TlsConnector::from(credential.client_config).connect(SERVER_NAME.try_into().unwrap(), client),
@@ -63,6 +62,29 @@ async fn rustls_exchanges_any_size_with_the_streams_across_key_updates() {
 }
 
 #[tokio::test]
+async fn a_requested_key_update_precedes_the_next_record_only() {
+    let (mut client, (mut reader, mut writer)) = connect_peers(1 << 20).await;
+    client.get_mut().1.refresh_traffic_keys().unwrap();
+    client.write_u8(1).await.and(client.flush().await).unwrap();
+    reader.read_u8().await.unwrap();
+    writer.write_u8(2).await.and(writer.write_u8(3).await).and(writer.shutdown().await).unwrap();
+    let mut records = Vec::new();
+    client.into_inner().0.read_to_end(&mut records).await.unwrap();
+    assert_eq!(records.len(), KEY_UPDATE_SIZE + 2 * (RECORD_OVERHEAD + 1));
+}
+
+#[tokio::test]
+async fn a_record_without_a_content_type_or_a_tag_is_an_error() {
+    for body_size in 0..=16 {
+        let (client, (mut reader, _writer)) = connect_peers(1 << 20).await;
+        let (mut pipe, mut record) = (client.into_inner().0, vec![23, 3, 3, 0, body_size]);
+        record.resize(HEADER_SIZE + usize::from(body_size), 0);
+        pipe.write_all(&record).await.unwrap();
+        assert_eq!(reader.read_u8().await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+}
+
+#[tokio::test]
 async fn a_key_is_replaced_at_its_record_limit() {
     const RECORD_LIMIT: u64 = 5;
     const RECORD_COUNT: usize = 100;
@@ -76,6 +98,7 @@ async fn a_key_is_replaced_at_its_record_limit() {
     let resolver = credential.server_config.cert_resolver.clone();
     let mut config = builder.unwrap().with_no_client_auth().with_cert_resolver(resolver);
     config.send_tls13_tickets = 0;
+    config.enable_secret_extraction = true;
 
     let (client, server) = duplex(4 << 20);
     let (mut endpoint, mut stream) =
@@ -86,7 +109,7 @@ async fn a_key_is_replaced_at_its_record_limit() {
     )
     .unwrap();
     let ((_reader, mut writer), data) =
-        (create_streams(endpoint, stream), create_data(RECORD_COUNT * MAX_CONTENT_SIZE));
+        (create_streams(endpoint, stream).unwrap(), create_data(RECORD_COUNT * MAX_CONTENT_SIZE));
     writer.write_all(&data).await.and(writer.shutdown().await).unwrap();
 
     let ((mut pipe, mut session), mut records, mut received) = (client.into_inner(), Vec::new(), Vec::new());

@@ -9,6 +9,7 @@ use tokio::io::AsyncWrite;
 
 use super::MAX_CONTENT_SIZE;
 use super::buffer::{BUFFER_SIZE, RecordBuffer};
+use super::cipher::Encrypter;
 use super::session::Session;
 
 /// Leaves space for a full record and key updates.
@@ -17,13 +18,14 @@ const BATCH_SIZE: usize = BUFFER_SIZE - MAX_CONTENT_SIZE - 256;
 /// Each write starts a record. Records reach `stream` in batches, and at a flush.
 pub(in crate::tls) struct RecordWriter<W> {
     stream: W,
-    session: Arc<dyn Session>,
+    session: Arc<Session>,
+    encrypter: Encrypter,
     records: RecordBuffer,
 }
 
 impl<W> RecordWriter<W> {
-    pub(super) fn new(stream: W, session: Arc<dyn Session>) -> Self {
-        Self { stream, session, records: RecordBuffer::default() }
+    pub(super) fn new(stream: W, session: Arc<Session>, encrypter: Encrypter) -> Self {
+        Self { stream, session, encrypter, records: RecordBuffer::default() }
     }
 }
 
@@ -49,7 +51,8 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for RecordWriter<W> {
         }
         let content = &data[..data.len().min(MAX_CONTENT_SIZE)];
         if !content.is_empty() {
-            let size = writer.session.encrypt_record(content, writer.records.acquire_free_memory())?;
+            let output = writer.records.acquire_free_memory();
+            let size = writer.encrypter.encrypt_data(&writer.session, content, output)?;
             writer.records.pending.end += size;
         }
         Poll::Ready(Ok(content.len()))
