@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `byte_chain` | The result of a read, in several buffers |
+//! | `checksums` | One pass for the checksums of a write and of its fragments |
 //! | `codec` | The Reed-Solomon code |
 //! | `load` | What this node knows about each target's load, and its budget for hedges |
 //! | `writer` | Stores a codeword on the least loaded shards of a group |
@@ -10,6 +11,7 @@
 //! | `fragment_cache` | Reads a fragment once for all of its small records |
 
 mod byte_chain;
+mod checksums;
 mod codec;
 mod fragment_cache;
 mod load;
@@ -22,6 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use byte_chain::ByteChain;
+pub use checksums::FragmentChecksums;
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 pub use reader::{ReadError, SliceError};

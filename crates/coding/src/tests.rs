@@ -426,10 +426,11 @@ async fn fragments_that_a_new_generation_has_fenced_are_withdrawn() {
     let (fixture, data, mut codeword) = (Fixture::new(4, 1, 1), create_data(4000), None);
     let routes = &fixture.groups[0].shards;
     routes.iter().for_each(|route| fixture.change_target(route.shard, |target| target.extra_delay = STALL));
+    let checksums = FragmentChecksums::default();
     let write = fixture.client.store_data_until_fenced(
         fixture.get_access(),
         Generation(1),
-        &data,
+        (&data, &checksums),
         &mut codeword,
         &|_| true,
     );

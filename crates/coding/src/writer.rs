@@ -21,7 +21,7 @@ use stripefs_rpc::{CallError, Lane};
 
 use crate::codec::encode_fragments;
 use crate::load::{Direction, FREE_TIMEOUT, PendingTransfer, Rank, SPEED_CHECK_INTERVAL};
-use crate::{MAX_HEDGE_DELAY, ShardAccess, ShardClient};
+use crate::{FragmentChecksums, MAX_HEDGE_DELAY, ShardAccess, ShardClient};
 
 /// A write stays inline after this many codewords have failed.
 const MAX_FAILED_CODEWORD_COUNT: usize = 2;
@@ -124,16 +124,19 @@ impl ShardClient {
         data: &Bytes,
         codeword: &mut Option<Codeword>,
     ) -> Option<ReferenceSlice> {
-        self.store_data_until_fenced(access, stamp, data, codeword, &|_| false).await
+        self.store_data_until_fenced(access, stamp, (data, &FragmentChecksums::default()), codeword, &|_| {
+            false
+        })
+        .await
     }
 
-    /// Like [`Self::store_data`]. Once `is_fenced` holds for all shards that have yet to answer, it withdraws the
-    /// fragments that wait for the link, since the write's next attempt would wait behind them.
+    /// Like [`Self::store_data`], with the `checksums` of `data`. Once `is_fenced` holds for all shards that have yet to
+    /// answer, it withdraws the fragments that wait for the link, since the write's next attempt would wait behind them.
     pub async fn store_data_until_fenced(
         &self,
         access: ShardAccess<'_>,
         stamp: Generation,
-        data: &Bytes,
+        (data, checksums): (&Bytes, &FragmentChecksums),
         codeword: &mut Option<Codeword>,
         is_fenced: &(dyn Fn(ShardId) -> bool + Sync),
     ) -> Option<ReferenceSlice> {
@@ -146,7 +149,7 @@ impl ShardClient {
         while failed_codes.len() < MAX_FAILED_CODEWORD_COUNT {
             let current = match codeword {
                 Some(current) => current,
-                None => codeword.insert(self.encode_data(access, data, &failed_codes)?),
+                None => codeword.insert(self.encode_data(access, (data, checksums), &failed_codes)?),
             };
             let mut open_groups = access.groups.iter().filter(|group| !group.is_frozen);
             if let Some(group) = open_groups.find(|group| get_first_shard(group) == Some(current.first_shard))
@@ -185,7 +188,7 @@ impl ShardClient {
     fn encode_data(
         &self,
         access: ShardAccess,
-        data: &Bytes,
+        (data, checksums): (&Bytes, &FragmentChecksums),
         failed_codes: &[(ShardId, Geometry)],
     ) -> Option<Codeword> {
         let start = (self.runtime.get_random() as usize).checked_rem(access.groups.len())?;
@@ -204,7 +207,10 @@ impl ShardClient {
             };
         let choices = after.iter().chain(before).filter_map(rate_group).take(2);
         let (_, first_shard, geometry) = choices.min_by_key(|choice| choice.0)?;
-        let fragments: Vec<_> = encode_fragments(data, geometry)?.into_iter().map(Payload::new).collect();
+        let create_payload =
+            |(index, data)| checksums.create_payload(geometry.data_count.into(), index, data);
+        let fragments: Vec<_> =
+            encode_fragments(data, geometry)?.into_iter().enumerate().map(create_payload).collect();
         let id = u128::from(self.runtime.get_random()) << 64 | u128::from(self.runtime.get_random());
         Some(Codeword {
             id: CodewordId(id.to_le_bytes()),

@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use stripefs_coding::{Codeword, ShardAccess, accepts_fragment, get_data_count, is_referable};
+use stripefs_coding::{
+    Codeword, FragmentChecksums, ShardAccess, accepts_fragment, get_data_count, is_referable,
+};
 use stripefs_layout::{Generation, ObjectId, subtract_ranges};
 use stripefs_protocol::coding::ReferenceSlice;
 use stripefs_protocol::storage::Operation;
@@ -44,16 +46,17 @@ impl WritePattern {
 /// What the earlier attempts of one mutation have stored.
 #[derive(Default)]
 pub(super) struct CodedWrite {
+    checksums: FragmentChecksums,
     codeword: Option<Codeword>,
     /// The write's part of a shared codeword. If a fence voids it, the write continues inline.
-    shared_slice: Option<ReferenceSlice>,
+    pub(super) shared_slice: Option<ReferenceSlice>,
     failed_generation: Option<Generation>,
     failure_count: u32,
 }
 
 impl CodedWrite {
-    pub(super) fn from_shared_slice(shared_slice: Option<ReferenceSlice>) -> Self {
-        Self { shared_slice, ..Self::default() }
+    pub(super) fn from_checksums(checksums: FragmentChecksums) -> Self {
+        Self { checksums, ..Self::default() }
     }
 
     /// Returns the operation that replaces `operation` in one attempt with the capability of `view`.
@@ -167,8 +170,9 @@ impl OpenFile {
             current.get_generation() > generation && !accepts_fragment(&current.groups, shard, generation)
         };
         let (shards, codeword) = (&self.context.shards, &mut write.codeword);
-        let Some(slice) =
-            shards.store_data_until_fenced(access, generation, &data.data, codeword, &is_fenced).await
+        let Some(slice) = shards
+            .store_data_until_fenced(access, generation, (&data.data, &write.checksums), codeword, &is_fenced)
+            .await
         else {
             if write.codeword.as_ref().is_some_and(|codeword| codeword.is_fenced(generation)) {
                 view.is_refused.store(true, Relaxed);
