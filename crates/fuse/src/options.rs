@@ -6,10 +6,10 @@ use fuser::{Config, MountOption, SessionACL};
 use rustix::mount::MountFlags;
 use stripefs_client::WaitPolicy;
 
-use crate::session_threads::count_session_threads;
-
 /// The file system type is `fuse.stripefs`.
 const SUBTYPE: &str = "stripefs";
+/// A session thread copies and checksums about 3 GB/s. Each further idle thread adds wake-up latency.
+const MAX_SESSION_THREAD_COUNT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MountOptions {
@@ -146,8 +146,7 @@ impl MountOptions {
         ];
         config.acl = if self.allows_other_users { SessionACL::All } else { SessionACL::Owner };
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        config.n_threads =
-            Some(std::env::var("XTHREADS").map_or(count_session_threads(core_count), |v| v.parse().unwrap()));
+        config.n_threads = Some(core_count.clamp(2, MAX_SESSION_THREAD_COUNT));
         config
     }
 }

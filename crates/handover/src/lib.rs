@@ -25,7 +25,6 @@ use crate::blocks::{Allocator, Block, SEGMENT_SIZE};
 pub use crate::format::{FORMAT_VERSION, StoreError};
 use crate::mapping::Mapping;
 pub use crate::observer::Observer;
-pub use request_pages::REQUEST_PAGE_COUNT;
 
 /// The numbers are part of the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

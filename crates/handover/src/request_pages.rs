@@ -9,8 +9,7 @@ use rustix::param::page_size;
 use crate::Store;
 
 /// The pages follow the header in the first segment.
-/// One for each session thread.
-pub const REQUEST_PAGE_COUNT: usize = 16;
+pub(crate) const REQUEST_PAGE_COUNT: usize = 16;
 
 fn get_page_offset(index: usize) -> u64 {
     assert!(index < REQUEST_PAGE_COUNT);
