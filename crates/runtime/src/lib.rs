@@ -4,7 +4,6 @@
 //! `tokio::sync` types other than `watch`, `tokio::select!` only with `biased;`, and maps whose
 //! iteration order is not random (`BTreeMap` or `FxHashMap`).
 
-pub mod polling;
 mod system;
 #[cfg(any(test, feature = "testing"))]
 mod virtual_time;

@@ -5,7 +5,6 @@ mod learned_settings;
 mod metadata;
 pub mod metadata_restore;
 mod mount;
-mod polling;
 mod restored_tier;
 mod storage;
 
@@ -76,14 +75,12 @@ fn get_thread_count(settings: &ProcessSettings) -> usize {
 
 fn build_tokio_runtime(kind: NodeKind, settings: &ProcessSettings) -> io::Result<tokio::runtime::Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(get_thread_count(settings)).enable_all();
     if matches!(kind, NodeKind::Storage | NodeKind::Mount) {
         // Each target limits its own threads. With a common limit, backlogged disks would starve the others.
         // In a mount, blocked notifications would starve the call that releases them.
         builder.max_blocking_threads(u32::MAX as usize);
-        return polling::build_polling_runtime(builder);
     }
-    builder.build()
+    builder.worker_threads(get_thread_count(settings)).enable_all().build()
 }
 
 /// The allocator returns free pages to the kernel only during later calls, which an idle node does not make.

@@ -5,7 +5,6 @@ pub(super) mod blob;
 mod checksums;
 mod flush;
 pub(super) mod pipeline;
-mod polling_condvar;
 pub(super) mod read_history;
 pub(super) mod recovery;
 pub(super) mod segment_file;

@@ -16,7 +16,6 @@ use stripefs_replication::Record;
 
 use super::batch::{Operation, Operations, write_watermark};
 use super::blob::{BlobData, compute_blob_size};
-use super::polling_condvar::PollingCondvar;
 use super::writer::{LogWriter, WrittenBatch};
 use crate::disk::Engine;
 use crate::disk::calibration::MIN_SLOW_FLUSH_DURATION;
@@ -178,7 +177,7 @@ impl PipelineState {
 
 pub struct Pipeline {
     state: Mutex<PipelineState>,
-    has_work: PollingCondvar,
+    has_work: Condvar,
     write_end: Condvar,
     flush_end: Condvar,
 }
@@ -200,7 +199,7 @@ impl Pipeline {
         let state = PipelineState { writer: Some(writer), ..PipelineState::default() };
         Self {
             state: Mutex::new(state),
-            has_work: PollingCondvar::default(),
+            has_work: Condvar::new(),
             write_end: Condvar::new(),
             flush_end: Condvar::new(),
         }
