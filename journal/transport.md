@@ -2,7 +2,7 @@
 
 **Conclusion.** The transport is mutual TLS through rustls, with four data connections to a peer. The allocator mattered
 most: with mimalloc, 1 MiB frames cross both hops at 5.8 to 6.8 GB/s. A call fails on its peer's silence, not on a timeout.
-Our own record layer wrote 3 to 11% faster, and was removed.
+Our own record layer wrote 3 to 11% faster, and was removed. [A smaller one](data-path.md) has replaced it.
 
 **Problem.** Every written byte crosses TLS twice (client to primary to backup). The target was 5 GB/s on one
 32-core machine, and a dead peer must be noticed in 1 s although a live one may be arbitrarily slow.
