@@ -30,6 +30,7 @@ use super::maintenance::Signal;
 use super::monitored_files::{CallMonitor, Monitored};
 use super::scheduler::DiskScheduler;
 use super::space::account::SpaceAccount;
+use super::space::holes::{MIN_FLASH_HOLE_BYTES, MIN_ROTATIONAL_HOLE_BYTES};
 use super::space::prewrite::PrewriteState;
 use super::space::reclamation::{ReadEpoch, Reclamation};
 use super::superblock::Superblock;
@@ -63,6 +64,8 @@ pub(super) struct Limits {
     pub saturated_flush_bytes: Option<u64>,
     /// A shorter append of the log shows that the disk needs no overwrites.
     pub min_slow_flush_duration: Duration,
+    /// A shorter dead range is left to compaction.
+    pub min_hole_bytes: u64,
 }
 
 impl Limits {
@@ -168,6 +171,11 @@ impl Engine {
 
                 saturated_flush_bytes: allows_direct_writes.then_some(SATURATED_FLUSH_BYTES),
                 min_slow_flush_duration: MIN_SLOW_FLUSH_DURATION,
+                min_hole_bytes: if directory.is_rotational() {
+                    MIN_ROTATIONAL_HOLE_BYTES
+                } else {
+                    MIN_FLASH_HOLE_BYTES
+                },
             },
             disk_costs: Mutex::default(),
             pipeline: Pipeline::new(LogWriter::new(nonce, checkpoint.counter)),

@@ -40,6 +40,9 @@ pub(super) trait File: Send + Sync {
     /// Makes later reads come from the disk.
     fn evict_cache(&self) -> io::Result<()>;
 
+    /// Releases the blocks of `range`, which then reads as zeros.
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()>;
+
     fn read_bytes(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut buffer = Vec::new();
         self.read_into(offset, length, &mut buffer)?;
@@ -81,6 +84,8 @@ pub(super) trait Directory: Send + Sync {
     fn flush_names(&self) -> io::Result<()>;
     fn list_names(&self, limit: usize) -> io::Result<Vec<String>>;
     fn get_usage(&self) -> io::Result<FileSystemUsage>;
+    /// Returns whether the kernel takes the device for a hard disk, as it also does many virtual ones.
+    fn is_rotational(&self) -> bool;
 }
 
 /// Holds an exclusive lock on the directory until it is dropped.
@@ -171,6 +176,15 @@ impl Directory for SystemDirectory {
             .collect()
     }
 
+    fn is_rotational(&self) -> bool {
+        let device = self.file.metadata().map_or(0, |metadata| metadata.dev());
+        let path = format!("/sys/dev/block/{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
+        // A partition has the queue of its parent.
+        ["queue", "../queue"].iter().any(|queue| {
+            fs::read(format!("{path}/{queue}/rotational")).is_ok_and(|value| value.starts_with(b"1"))
+        })
+    }
+
     fn get_usage(&self) -> io::Result<FileSystemUsage> {
         let status = rustix::fs::fstatvfs(&self.file)?;
         Ok(FileSystemUsage {
@@ -232,6 +246,11 @@ impl File for fs::File {
 
     fn allocate_bytes(&self, length: u64) -> io::Result<()> {
         Ok(rustix::fs::fallocate(self, FallocateFlags::empty(), 0, length)?)
+    }
+
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(rustix::fs::fallocate(self, flags, range.start, range.end - range.start)?)
     }
 
     fn flush_data(&self) -> io::Result<()> {

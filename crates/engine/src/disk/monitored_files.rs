@@ -120,6 +120,10 @@ impl Directory for Monitored<dyn Directory> {
         self.monitor.measure_call(|| self.inner.list_names(limit))
     }
 
+    fn is_rotational(&self) -> bool {
+        self.inner.is_rotational()
+    }
+
     fn get_usage(&self) -> io::Result<FileSystemUsage> {
         self.monitor.measure_call(|| self.inner.get_usage())
     }
@@ -157,6 +161,10 @@ impl File for Monitored<dyn File> {
 
     fn allocate_bytes(&self, length: u64) -> io::Result<()> {
         self.inner.allocate_bytes(length)
+    }
+
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        self.inner.punch_hole(range)
     }
 
     /// Not repeated: after a failed flush the kernel reports the lost pages as clean.

@@ -41,6 +41,15 @@ pub struct LivePart {
 }
 
 impl LivePart {
+    pub fn get_length(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+
+    /// Returns where the whole blob is in its segment, with its checksums.
+    pub fn get_blob_offsets(&self) -> Range<u64> {
+        self.blob.position.offset..self.blob.position.offset + compute_blob_size(self.blob.length)
+    }
+
     pub fn get_file_range(&self) -> Range<u64> {
         self.origin + self.range.start..self.origin + self.range.end
     }
@@ -118,7 +127,7 @@ impl CopyWriter {
 fn split_into_groups(parts: &[LivePart], max_bytes: u64) -> Vec<&[LivePart]> {
     let (mut bytes, mut count) = (0, 0);
     let is_last_of_group = |part: &LivePart| {
-        (bytes, count) = (bytes + part.range.end - part.range.start, count + 1);
+        (bytes, count) = (bytes + part.get_length(), count + 1);
         let is_full = bytes >= max_bytes || count >= MAX_BATCH_OPERATION_COUNT;
         if is_full {
             (bytes, count) = (0, 0);
@@ -160,6 +169,14 @@ impl Engine {
         Ok(())
     }
 
+    pub fn list_live_parts(&self, segment: u64) -> io::Result<Vec<LivePart>> {
+        let mut parts = Vec::new();
+        for owner in self.index.get_snapshot().list_blob_owners(segment)? {
+            self.find_live_parts(segment, &owner, &mut parts)?;
+        }
+        Ok(parts)
+    }
+
     /// After this and a checkpoint, no replica refers to `segment`. Passes the offset up to which the
     /// segment is copied to `report_progress`.
     ///
@@ -170,10 +187,7 @@ impl Engine {
         segment: u64,
         mut report_progress: impl FnMut(u64),
     ) -> io::Result<bool> {
-        let mut parts = Vec::new();
-        for owner in self.index.get_snapshot().list_blob_owners(segment)? {
-            self.find_live_parts(segment, &owner, &mut parts)?;
-        }
+        let parts = self.list_live_parts(segment)?;
         let groups = split_into_groups(&parts, MAX_GROUP_BYTES.min(self.limits.segment_bytes));
         let (mut reader, mut receivers) = (BlobReader(self.create_segment_reader()), VecDeque::new());
         let mut is_complete = true;

@@ -2,6 +2,7 @@
 
 pub(super) mod account;
 pub(super) mod compaction;
+pub(super) mod holes;
 pub(super) mod preallocation;
 pub(super) mod prewrite;
 pub(super) mod reclamation;

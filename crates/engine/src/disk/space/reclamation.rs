@@ -1,5 +1,6 @@
 //! Decides which segments to compact, and recycles or deletes the dead ones.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -29,7 +30,7 @@ impl ReadEpoch {
         self.0.lock().clone()
     }
 
-    fn wait_for_readers(&self) {
+    pub fn wait_for_readers(&self) {
         let mut epoch = mem::take(&mut *self.0.lock());
         while Arc::get_mut(&mut epoch).is_none() {
             thread::sleep(READER_POLL_INTERVAL);
@@ -196,10 +197,13 @@ impl Engine {
             let file = self.directory.open_file(&name);
             let is_damaged = file.as_ref().is_err_and(|error| !is_transient_error(error));
             let length = if is_damaged { 0 } else { file?.map_or(Ok(0), |file| file.get_length())? };
+            let usage = index.get_segment_usage(segment)?;
+            let has_holes = usage.file_bytes < length as i64;
             // Moving the segment from the log to the pool takes no space.
             let is_recycled = needs_pool
                 && !self.damage.has_unreadable_page(segment)
                 && self.is_recyclable(length)
+                && !has_holes
                 && self.space.lock().has_space_for_pool()
                 && self.pool.add_file(&name)?;
             if !is_recycled {
@@ -212,7 +216,6 @@ impl Engine {
                 }
                 self.refresh_file_system_usage()?;
             }
-            let usage = index.get_segment_usage(segment)?;
             let mut space = self.space.lock();
             space.pool_bytes += if is_recycled { length as i64 } else { 0 };
             space.log_bytes -= usage.file_bytes;
@@ -256,10 +259,14 @@ impl Engine {
                 * FULL_OCCUPANCY
                 / occupancy
         };
+        let mut ranked = candidates.clone();
+        ranked.sort_by_key(|key| Reverse(compute_score(key)));
+        // An idle target has time to copy, which leaves its free space in one piece.
+        if !is_idle && self.punch_segments(ranked.iter().map(|(_, _, segment)| *segment))? {
+            return Ok(true);
+        }
         // The emptiest segment may fit a file system that is too full for the best one.
-        for &(_, _, segment) in
-            candidates.iter().max_by_key(|key| compute_score(key)).into_iter().chain(candidates.first())
-        {
+        for &(_, _, segment) in ranked.first().into_iter().chain(candidates.first()) {
             let usage = index.get_segment_usage(segment)?;
             if usage.estimate_copy_bytes() <= max_copy_bytes {
                 let report_progress = |offset: u64| {

@@ -119,6 +119,11 @@ impl UsageChanges {
         usage.last_write = log_head;
     }
 
+    pub fn record_holes(&mut self, segment: u64, length: i64) {
+        self.segments.entry(segment).or_default().usage.file_bytes -= length;
+        self.released_bytes -= length;
+    }
+
     pub fn record_blob(&mut self, replica: ReplicaId, origin: u64, blob: &Blob) {
         if blob.length > 0 {
             let change = self.segments.entry(blob.position.segment).or_default();

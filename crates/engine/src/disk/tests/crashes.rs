@@ -49,6 +49,7 @@ struct CrashTest {
     has_flash: bool,
     /// Prewrites segments beside the changes, and retains dead ones.
     is_hard_disk: bool,
+    punches_holes: bool,
     /// The directory is not flushed during prewriting.
     omits_prewrite_name_flushes: bool,
 }
@@ -64,9 +65,13 @@ impl CrashTest {
             let flash = disk.connect_flash();
             flash.lock_state().unflushed_prefix = self.unflushed_prefix;
             recover_with_flash(&disk, &flash).unwrap()
-        } else if self.is_hard_disk {
+        } else if self.is_hard_disk || self.punches_holes {
             let mut engine = Engine::recover_state(disk.open_directory(), &SMALL_CAPACITY).unwrap();
-            assume_hard_disk(&mut engine);
+            if self.is_hard_disk {
+                assume_hard_disk(&mut engine);
+            }
+            disk.lock_state().supports_holes = self.punches_holes;
+            engine.limits.min_hole_bytes = 4096;
             engine.limits.saturated_flush_bytes = Some(threshold);
             DiskStore::start_log(engine).unwrap()
         } else {
@@ -126,6 +131,7 @@ impl CrashTest {
             !self.forces_direct_segments || disk.lock_state().direct_file_count > 0,
             "the log must have direct segments"
         );
+        assert!(!self.punches_holes || disk.lock_state().hole_count > 0, "segments must get holes");
         let events = disk.lock_state().events.take().unwrap();
         History { states, acknowledgements, events }
     }
@@ -238,6 +244,7 @@ const CRASH_TEST: CrashTest = CrashTest {
     forces_direct_segments: false,
     has_flash: false,
     is_hard_disk: false,
+    punches_holes: false,
     omits_prewrite_name_flushes: false,
 };
 
@@ -294,6 +301,14 @@ fn a_crash_while_a_hard_disk_prewrites_and_reuses_segments_loses_no_change() {
     let test = CrashTest { crashes_again: false, ..test };
     assert!(check_crashes(CrashTest { omits_prewrite_name_flushes: true, ..test }).is_err());
     assert!(check_crashes(CrashTest { unflushed_prefix: Some("segment-0"), ..test }).is_err());
+}
+
+#[test]
+fn a_crash_while_holes_are_punched_loses_no_change() {
+    for (seed, has_shards) in [(8, false), (9, true)] {
+        let test = CrashTest { seed, has_shards, punches_holes: true, crashes_again: false, ..CRASH_TEST };
+        test.check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))]).unwrap();
+    }
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod evidence;
 mod failures;
 mod flash;
 mod formats;
+mod holes;
 mod index_pages;
 mod model;
 mod overwrites;

@@ -171,6 +171,9 @@ pub struct DiskState {
     pub omits_name_flushes: bool,
     /// The space that other programs use.
     pub foreign_bytes: u64,
+    pub is_rotational: bool,
+    pub supports_holes: bool,
+    pub hole_count: usize,
     pub started_flush_count: usize,
     /// Makes flushes of the files with this prefix do nothing, like an engine that omits them.
     pub unflushed_prefix: Option<&'static str>,
@@ -296,6 +299,10 @@ impl Directory for Arc<SimulatedDisk> {
         Ok(self.lock_state().image.names.keys().take(limit).cloned().collect())
     }
 
+    fn is_rotational(&self) -> bool {
+        self.lock_state().is_rotational
+    }
+
     fn get_usage(&self) -> io::Result<FileSystemUsage> {
         Ok(FileSystemUsage { total_bytes: 1 << 40, free_bytes: (1 << 40) - self.lock_state().foreign_bytes })
     }
@@ -351,6 +358,14 @@ impl File for SimulatedFile {
 
     fn allocate_bytes(&self, length: u64) -> io::Result<()> {
         self.set_length(length)
+    }
+
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        if !self.disk.lock_state().supports_holes {
+            return Err(Errno::OPNOTSUPP.into());
+        }
+        self.disk.lock_state().hole_count += 1;
+        self.write_zeros(range)
     }
 
     fn flush_data(&self) -> io::Result<()> {

@@ -1,0 +1,107 @@
+//! Releases the long dead ranges of a segment by punching holes, which copies nothing.
+//!
+//! Concurrent jobs put data of different lifetimes into each segment, and compaction would copy the long-lived part each
+//! time that another part dies. See `journal/hole-punching.md`.
+
+use std::io;
+use std::ops::Range;
+
+use stripefs_layout::subtract_ranges;
+
+use super::compaction::LivePart;
+use crate::disk::Engine;
+use crate::disk::index::IndexSnapshot;
+use crate::disk::log::batch::BATCH_ALIGNMENT;
+use crate::disk::log::segments::get_segment_name;
+
+/// Later segments reuse the holes, so their size becomes that of the disk's requests. This admits a fragment of 128 KiB.
+pub const MIN_FLASH_HOLE_BYTES: u64 = 100 << 10;
+/// A hard disk transfers this in the time of four seeks.
+pub const MIN_ROTATIONAL_HOLE_BYTES: u64 = 8 << 20;
+/// The segments that share the two checkpoints of a round.
+const MAX_ROUND_SEGMENT_COUNT: usize = 16;
+
+struct HolePlan {
+    segment: u64,
+    /// With those that the file already has.
+    holes: Vec<Range<u64>>,
+    /// The file data outside `holes` that was found live.
+    live_bytes: i64,
+    remaining_bytes: i64,
+}
+
+impl Engine {
+    /// Returns `None` unless holes release at least half of the segment's garbage.
+    fn plan_holes(&self, index: &IndexSnapshot, segment: u64) -> io::Result<Option<HolePlan>> {
+        let is_slow = self.prefers_overwrites() || self.scheduler.is_seek_bound();
+        let min_bytes = if is_slow { MIN_ROTATIONAL_HOLE_BYTES } else { self.limits.min_hole_bytes };
+        let usage = index.get_segment_usage(segment)?;
+        let length = self.create_segment_reader().get_segment_length(segment);
+        // A file that is too short is damaged.
+        let Some(length) = length.filter(|length| *length as i64 >= usage.file_bytes) else {
+            return Ok(None);
+        };
+        let parts = self.list_live_parts(segment)?;
+        let align_inward = |gap: Range<u64>| {
+            gap.start.next_multiple_of(BATCH_ALIGNMENT)..gap.end - gap.end % BATCH_ALIGNMENT
+        };
+        let gaps = subtract_ranges(0..length, parts.iter().map(LivePart::get_blob_offsets).collect());
+        let holes: Vec<_> =
+            gaps.into_iter().map(align_inward).filter(|hole| hole.start + min_bytes <= hole.end).collect();
+        let remaining_bytes = (length - holes.iter().map(|hole| hole.end - hole.start).sum::<u64>()) as i64;
+        let live_bytes = parts.iter().map(|part| part.get_length() as i64).sum();
+        // Compaction retires a segment without live data.
+        let is_useful =
+            live_bytes > 0 && usage.file_bytes - remaining_bytes > usage.compute_garbage_bytes() / 2;
+        Ok(is_useful.then_some(HolePlan { segment, holes, live_bytes, remaining_bytes }))
+    }
+
+    /// Punches the first of `segments`, up to one that needs compaction, and returns whether that has released space.
+    pub fn punch_segments(&self, segments: impl Iterator<Item = u64>) -> io::Result<bool> {
+        let index = self.index.get_snapshot();
+        let plans = segments
+            .take(MAX_ROUND_SEGMENT_COUNT)
+            .map_while(|segment| self.plan_holes(&index, segment).transpose());
+        let plans = plans.collect::<io::Result<Vec<_>>>()?;
+        drop(index);
+        if plans.is_empty() {
+            return Ok(false);
+        }
+        // A commit that has made data dead may not be durable yet, and a read may have looked that data up.
+        self.write_checkpoint()?;
+        self.read_epoch.wait_for_readers();
+        let (index, mut releases) = (self.index.get_snapshot(), Vec::new());
+        for HolePlan { segment, holes, live_bytes, remaining_bytes } in plans {
+            let usage = index.get_segment_usage(segment)?;
+            // The index counts live bytes by itself, so this also detects a reference that the plan has missed.
+            if usage.live_bytes > live_bytes {
+                continue;
+            }
+            let Ok(Some(file)) = self.directory.open_file(&get_segment_name(segment)) else { continue };
+            if let Err(error) = holes.into_iter().try_for_each(|hole| file.punch_hole(hole)) {
+                tracing::debug!(segment, %error, "cannot punch a hole; compaction copies the segment instead");
+                break;
+            }
+            releases.push((segment, usage.file_bytes - remaining_bytes, file));
+        }
+        drop(index);
+        if releases.is_empty() {
+            return Ok(false);
+        }
+        // After a crash the index may count a hole as used, but never the reverse.
+        releases.iter().try_for_each(|(_, _, file)| file.flush_data())?;
+        self.refresh_file_system_usage()?;
+        let mut ledger = self.ledger.lock();
+        for (segment, released_bytes, _) in releases {
+            ledger.changes.usage.record_holes(segment, released_bytes);
+            let mut space = self.space.lock();
+            space.log_bytes -= released_bytes;
+            space.garbage_bytes -= released_bytes;
+        }
+        drop(ledger);
+        self.pipeline.recheck_admission();
+        // The next round must see the new sizes.
+        self.schedule_checkpoint();
+        self.write_checkpoint().map(|()| true)
+    }
+}
