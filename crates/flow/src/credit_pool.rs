@@ -341,6 +341,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn the_window_follows_new_limits() {
+        let device = Device::new(MIB);
+        device.start_load(Class::Application, 1000);
+        // The device serves 12.5 MiB in `TARGET_LATENCY`.
+        for (max_size, expected_mib) in [(256 * MIB, 45..55), (20 * MIB, 20..21)] {
+            device.pool.set_window_limits(max_size, 4 * TARGET_LATENCY);
+            sleep(Duration::from_secs(10)).await;
+            assert!(expected_mib.contains(&(device.pool.get_used_bytes() / MIB)));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_cancelled_request_keeps_no_credit() {
         let (pool, flow) = (Device::new(MIB).pool.clone(), Flow::new(Class::Drain, 0));
         let credit = pool.acquire_credit(flow, 8 * MIB).await;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -205,7 +206,10 @@ pub(crate) async fn store_evidence(target: &Target) {
 pub(crate) async fn maintain_label(target: Arc<Target>) {
     loop {
         store_evidence(&target).await;
-        target.node.runtime.sleep(HEARTBEAT_INTERVAL).await;
+        // All disks write their labels at the same times, so a write that needs several of them is delayed only once.
+        let phase =
+            u128::from(target.node.runtime.get_wall_time().nanoseconds) % HEARTBEAT_INTERVAL.as_nanos();
+        target.node.runtime.sleep(HEARTBEAT_INTERVAL - Duration::from_nanos(phase as u64)).await;
     }
 }
 

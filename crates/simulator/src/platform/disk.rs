@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_engine::{
-    Change, Completion, MappedRange, MemoryStore, OverwrittenCodeword, PendingRead, ReadOutput, ReplicaInfo,
-    ScrubMark, ShardChange, ShardInfo, Store, StoreError, StoredFragment,
+    Change, Completion, DiskCosts, MappedRange, MemoryStore, OverwrittenCodeword, PendingRead, ReadOutput,
+    ReplicaInfo, ScrubMark, ShardChange, ShardInfo, Store, StoreError, StoredFragment,
 };
 use stripefs_layout::{ObjectId, ReplicaId, Sequence};
 use stripefs_protocol::coding::{Content, FragmentKey};
@@ -37,6 +37,7 @@ pub(crate) struct Disk {
     is_stalled: Mutex<bool>,
     /// What each change adds to the duration of a flush.
     change_duration: Mutex<Duration>,
+    costs: Mutex<DiskCosts>,
     process: Mutex<Weak<Process>>,
 }
 
@@ -51,6 +52,7 @@ impl Disk {
             change_queued: Notify::new(),
             is_stalled,
             change_duration,
+            costs: Mutex::default(),
             process: Mutex::default(),
         })
     }
@@ -75,6 +77,11 @@ impl Disk {
         *self.process.lock() = Arc::downgrade(&process);
         let (executor, runtime) = (&process.executor, process.get_runtime());
         let max_latency_milliseconds = *executor.random.choose_item(&[0.5, 5.0, 50.0]);
+        *self.costs.lock() = DiskCosts {
+            append_latency: Duration::from_secs_f64(max_latency_milliseconds / 2000.0),
+            bytes_per_second: 250_000_000,
+            ..DiskCosts::default()
+        };
         loop {
             let queued_count = self.store.get_queued_count();
             if queued_count == 0 {
@@ -248,6 +255,10 @@ impl Store for Disk {
 
     fn save_scrub_marks(&self, marks: &[ScrubMark]) -> std::io::Result<()> {
         self.store.save_scrub_marks(marks)
+    }
+
+    fn get_disk_costs(&self) -> DiskCosts {
+        *self.costs.lock()
     }
 
     fn get_label(&self) -> DiskLabel {

@@ -109,6 +109,11 @@ impl Engine {
         let length = if is_idle {
             // The first write of a burst waits for one such piece.
             costs.compute_transfer_bytes(costs.append_latency)
+        } else if self.pipeline.get_backlog_bytes()
+            > costs.compute_transfer_bytes(costs.compute_append_penalty())
+        {
+            // The small flushes were only the start of a burst.
+            0
         } else {
             load.map_or(0, |load| {
                 load.compute_prewrite_bytes(costs, segment_bytes, ready_bytes + spare_bytes)
