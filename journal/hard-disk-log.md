@@ -1,0 +1,74 @@
+# The log on hard disks
+
+**Conclusion.** Each target measures its disk at a start. Flushes and the write window grow until their fixed cost is 15% of the disk's time,
+every queued change joins the next flush, and small flushes overwrite zeros or dead segments. The format is unchanged.
+
+**Problem.** On eight [modelled disks](../bench/disks/README.md) (8 ms for a seek or a flush, 250 MB/s), 512 writers of 1 MiB got a quarter of the disks' rate.
+No real disk was measured. Unless stated, figures are MiB/s of single runs on the `fifo` model with XFS, beside other load, and without LTO.
+
+## What a flush costs
+
+Milliseconds for one direct write and its `fdatasync`, on the `fifo` and the `reordering` model:
+
+| | 8 KiB | 1 MiB | 8 MiB | 32 MiB |
+|---|--:|--:|--:|--:|
+| XFS, append | 32, 30 | 38, 35 | 70, 68 | 169, 171 |
+| ext4, append | 34, 36 | 38, 42 | 67, 76 | 175, 181 |
+| XFS, overwrite | 8, 9 | 14, 11 | 43, 45 | 148, 146 |
+| ext4, overwrite | 11, 8 | 13, 12 | 51, 46 | 147, 152 |
+| Raw device | 9, 8 | 14, 12 | 48, 49 | 145, 148 |
+
+An append seeks to the data, flushes, seeks to the file system's journal, and flushes again. **A raw device is as fast as an overwrite.** So it would gain only
+on a disk's first fill: 14% with flushes of 32 MiB, and the cost of the zeros with small ones. It needs an allocator, a place for the index, and a conversion of
+every target. We kept the file system.
+
+## Counts by cause
+
+We logged the model's requests, and mapped them to files with `xfs_bmap`. Seeks and flushes of one disk:
+
+| Cause | Before: 2 GiB with a drain, 9 s | After step 1: 2 GiB, 2.6 s | After step 2: 8 GiB with a drain, 15 s |
+|---|--:|--:|--:|
+| All | 383, 353 | 62, 58 | 368, 194 |
+| Segments | | 28, 25 | 101, 80 |
+| The file system's journal | | 26, 27 | 91, 95 |
+| Label | | 7, 5 | 16, 12 |
+| Index | | 0, 0 | 8, 2 |
+| Probe | | 1, 1 | 3, 0 |
+| Reads of the drain | | | 149, 5 |
+
+## Step 1: large flushes
+
+Four limits kept the flushes at about 3 MiB. We removed them together, which raised 2 GiB of 512 writers from about 380 to 781.
+
+- The window's target of 100 ms covered two flushes, and so left 18 ms for the data of each. It is now twice the flush interval: the append latency / 0.15, at most 250 ms.
+- A flush covered at most 64 batches, and each arrival during a flush made one. Early batches now grow geometrically.
+- A change under 32 KiB was not written during a flush, and the next flush started before it. So a reference could wait for two further flushes. A slow flush now first gathers the queue.
+- A flush that spanned two segments committed the journal twice. It now writes both first.
+
+A closed loop does not fill each flush. A write is in flight for about 3.5 flushes, because it waits for the slowest of five disks and then of two. So 80 MiB for each disk
+gave flushes of 17 MiB on average, often a large and a small one in turn. Only more bytes in flight, or an overwrite, lowers that overhead.
+
+The costs come from a scratch file. The log's own flushes mix the fixed cost with the transfer, say nothing before the first burst, and are hidden by a flash journal.
+
+## Step 2: overwrites
+
+| Case | Step 1 | Step 2 |
+|---|--:|--:|
+| One writer of 8 KiB, calls/s (before step 1: 25) | | 90 |
+| One writer of 1 MiB (before step 1: 12.5) | | 30 |
+| 8 writers of 16 MiB (before step 1: 243) | 256 | 300 |
+
+- **Zeros** cost as much as the data that replaces them, so they pay below about 4 MiB for each flush. They go to a spare file, which joins the pool once it is a whole segment.
+  Zeros ahead of the head would save two seeks, but they race with the write stage and end at the segment's end. We did not build that.
+- **All targets prewrite at the same multiples of 0.5 s** of the wall clock. A write needs seven disks, so by calculation independent stalls would add up. Label writes are aligned too.
+  Clocks that disagree cost only that gain.
+- **Dead segments** stay on a dedicated disk until the log overwrites them, so only a disk's first fill needs zeros.
+- A label whose change is within one sector takes one flush instead of two.
+
+## Failures
+
+- The first reserve followed the previous period's bytes. A period with zeros has fewer, so each target wrote 60 MB in every other period, out of phase with the others. It now follows a decaying maximum.
+- A burst starts with small flushes, while the clients' windows grow. They caused 54 MB of zeros just before the first large one. A backlog now prevents that.
+- A retained dead segment that compaction had emptied kept reclamation waiting for a checkpoint forever. The new tests hung, which found it.
+- The first calibration showed 325 MB/s, because one sample needed no seek.
+- We expected the watermark and the index to matter. The label did: any change of the metadata rewrites it on all disks within 0.25 s.
