@@ -36,6 +36,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Transport](transport.md)
 - [Storage engine](storage-engine.md)
 - [Direct writes](direct-writes.md)
+- [The log on hard disks](hard-disk-log.md)
+- [Holes in place of compaction](hole-punching.md)
 - [Coded writes](coded-writes.md)
 - [Speed of coded writes and reads](coded-path.md)
 - [When a file gets groups, and how coded data fills a pool](coding-groups.md)

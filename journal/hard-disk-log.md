@@ -68,7 +68,8 @@ The costs come from a scratch file. The log's own flushes mix the fixed cost wit
 ## Failures
 
 - The first reserve followed the previous period's bytes. A period with zeros has fewer, so each target wrote 60 MB in every other period, out of phase with the others. It now follows a decaying maximum.
-- A burst starts with small flushes, while the clients' windows grow. They caused 54 MB of zeros just before the first large one. A backlog now prevents that.
+- A burst starts with small flushes, while the clients' windows grow. They caused 54 MB of zeros just before the first large one. Checking the backlog did not prevent that,
+  because the clients held it. Zeros now need three such periods in a row, and no waiting reads: the source of a drain had written 90 MB of them.
 - A retained dead segment that compaction had emptied kept reclamation waiting for a checkpoint forever. The new tests hung, which found it.
 - The first calibration showed 325 MB/s, because one sample needed no seek.
 - We expected the watermark and the index to matter. The label did: any change of the metadata rewrites it on all disks within 0.25 s.

@@ -269,12 +269,6 @@ impl Pipeline {
         self.state.lock().queued_bytes
     }
 
-    /// Returns the bytes that wait for the next flush.
-    pub fn get_backlog_bytes(&self) -> u64 {
-        let state = self.state.lock();
-        state.queued_bytes + state.written_bytes
-    }
-
     pub fn has_short_flushes(&self) -> bool {
         self.state.lock().last_flush_duration < MIN_OVERLAPPED_FLUSH_DURATION
     }

@@ -121,6 +121,10 @@ impl DiskScheduler {
         std::mem::take(&mut self.state.lock().load_totals)
     }
 
+    pub fn has_waiting_reads(&self) -> bool {
+        self.state.lock().queue.has_waiting_ranges()
+    }
+
     pub fn get_read_mode(&self) -> ReadMode {
         self.state.lock().detector.get_mode(Instant::now())
     }

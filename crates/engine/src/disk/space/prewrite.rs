@@ -18,6 +18,8 @@ const PERIOD: Duration = Duration::from_millis(500);
 const MAX_BUSY_DURATION: Duration = Duration::from_millis(250);
 /// The log confirms the calibration with this many slow appends before anything is prewritten.
 const MIN_SLOW_APPEND_COUNT: u64 = 4;
+/// A burst also starts with small flushes, while the clients' windows grow.
+const MIN_LIGHT_PERIOD_COUNT: u64 = 3;
 /// Fewer zeros are not worth their two seeks.
 const MIN_PREWRITE_BYTES: u64 = 1 << 20;
 
@@ -28,19 +30,35 @@ pub struct PeriodLoad {
     /// The decaying maximum of `flushed_bytes`. A reserve that followed each period would be refilled in every other one,
     /// and not in the same ones on all targets.
     pub peak_bytes: u64,
+    /// The consecutive periods up to this one in which overwrites would have paid.
+    pub light_period_count: u64,
 }
 
 impl PeriodLoad {
+    /// Returns what the disk could write in the time that overwrites save these flushes.
+    fn compute_saved_bytes(self, costs: DiskCosts) -> u64 {
+        costs.compute_transfer_bytes(costs.compute_append_penalty()) * self.flush_count
+    }
+
+    /// Completes the counts of a period that follows `previous`.
+    pub fn close_period(mut self, previous: Self, costs: DiskCosts, has_waiting_reads: bool) -> Self {
+        self.peak_bytes = self.flushed_bytes.max(previous.peak_bytes * 15 / 16);
+        // Each byte is written twice, so large flushes are faster if they append.
+        let is_light = self.flushed_bytes < self.compute_saved_bytes(costs) * 2 / 3 && !has_waiting_reads;
+        self.light_period_count = if is_light { previous.light_period_count + 1 } else { 0 };
+        self
+    }
+
     /// Returns the zeros that a busy log should get, if `prepared_bytes` are ahead of it.
     pub fn compute_prewrite_bytes(self, costs: DiskCosts, segment_bytes: u64, prepared_bytes: u64) -> u64 {
-        let saved_bytes = costs.compute_transfer_bytes(costs.compute_append_penalty()) * self.flush_count;
-        // Each byte is written twice, so large flushes are faster if they append.
-        if self.flushed_bytes > saved_bytes * 2 / 3 {
+        if self.light_period_count < MIN_LIGHT_PERIOD_COUNT {
             return 0;
         }
         // Up to a segment of the zeros is still in the spare file.
         let missing_bytes = (segment_bytes + 2 * self.peak_bytes).saturating_sub(prepared_bytes);
-        let length = missing_bytes.min(saved_bytes).min(costs.compute_transfer_bytes(MAX_BUSY_DURATION));
+        let length = missing_bytes
+            .min(self.compute_saved_bytes(costs))
+            .min(costs.compute_transfer_bytes(MAX_BUSY_DURATION));
         if length < MIN_PREWRITE_BYTES.min(segment_bytes) { 0 } else { length }
     }
 }
@@ -59,13 +77,12 @@ pub struct PrewriteState {
 
 impl PrewriteState {
     /// Returns the load of the previous period, once.
-    fn advance_period(&mut self) -> Option<PeriodLoad> {
+    fn advance_period(&mut self, costs: DiskCosts, has_waiting_reads: bool) -> Option<PeriodLoad> {
         let index = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() / PERIOD.as_nanos();
         (mem::replace(&mut self.period_index, index) != index).then(|| {
-            let mut load = mem::take(&mut self.current_load);
-            load.peak_bytes = load.flushed_bytes.max(self.previous_load.peak_bytes * 15 / 16);
-            self.previous_load = load;
-            load
+            self.previous_load =
+                mem::take(&mut self.current_load).close_period(self.previous_load, costs, has_waiting_reads);
+            self.previous_load
         })
     }
 }
@@ -97,9 +114,12 @@ impl Engine {
         let is_useful =
             self.prefers_overwrites() && !self.flash.is_active() && self.space.lock().has_space_for_spare();
         let ready_bytes = self.space.lock().get_overwritable_bytes();
+        let has_waiting_reads = self.scheduler.is_seek_bound() && self.scheduler.has_waiting_reads();
         let mut state = self.prewrite_state.lock();
-        let load = state.advance_period();
-        let is_idle = is_idle && state.previous_load.flush_count + state.current_load.flush_count == 0;
+        let load = state.advance_period(costs, has_waiting_reads);
+        let is_idle = is_idle
+            && !has_waiting_reads
+            && state.previous_load.flush_count + state.current_load.flush_count == 0;
         let (spare_bytes, is_confirmed) =
             (state.spare_bytes, state.slow_append_count >= MIN_SLOW_APPEND_COUNT);
         drop(state);
@@ -109,11 +129,6 @@ impl Engine {
         let length = if is_idle {
             // The first write of a burst waits for one such piece.
             costs.compute_transfer_bytes(costs.append_latency)
-        } else if self.pipeline.get_backlog_bytes()
-            > costs.compute_transfer_bytes(costs.compute_append_penalty())
-        {
-            // The small flushes were only the start of a burst.
-            0
         } else {
             load.map_or(0, |load| {
                 load.compute_prewrite_bytes(costs, segment_bytes, ready_bytes + spare_bytes)

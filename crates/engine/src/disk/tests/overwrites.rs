@@ -132,8 +132,16 @@ fn a_full_file_system_ends_prewriting_and_does_not_block_the_log() {
 #[test]
 fn only_a_log_of_small_flushes_gets_zeros_and_only_for_a_bounded_time() {
     const MIB: u64 = 1 << 20;
+    let repeat_period = |flush_count, flushed_bytes, period_count, has_waiting_reads| {
+        let load = PeriodLoad { flush_count, flushed_bytes, ..PeriodLoad::default() };
+        let close_period = |previous, _| load.close_period(previous, HARD_DISK_COSTS, has_waiting_reads);
+        (0..period_count).fold(PeriodLoad::default(), close_period)
+    };
+    for load in [repeat_period(30, MIB, 2, false), repeat_period(30, MIB, 3, true)] {
+        assert_eq!(load.compute_prewrite_bytes(HARD_DISK_COSTS, 64 * MIB, 0), 0);
+    }
     let compute_zeros = |flush_count, flushed_bytes, prepared_bytes| {
-        PeriodLoad { flush_count, flushed_bytes, peak_bytes: flushed_bytes }.compute_prewrite_bytes(
+        repeat_period(flush_count, flushed_bytes, 3, false).compute_prewrite_bytes(
             HARD_DISK_COSTS,
             64 * MIB,
             prepared_bytes,
