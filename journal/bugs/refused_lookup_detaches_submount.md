@@ -27,7 +27,16 @@ the directory. The mount resolves the name as the parent's owner, its group or a
 
 **Test.** `permissions::refused_lookup_of_a_squashed_root_keeps_the_working_directory`. Without the fix, the descriptor showed `(deleted)` on 6.12.117.
 
-**Cost.** By the source, calls without that request show root that such a directory exists: `mkdir` gives `EEXIST`, and `O_PATH` and `statfs` succeed. Root also enters a file system that is mounted on it.
+**The first version admitted root.** It deferred the refusal of every call, on the wrong guess that calls without that request learn only that the directory exists. An independent tester (a model) found two ways in, which 0.4.0 lacks:
+
+| Trigger | Effect | Fix |
+|---|---|---|
+| An open with `O_PATH` sends no attribute request, and the thread's next request ends the refusal | Root listed the directory, and read and unlinked a file in it. `cp` wrote into it. `listxattr`, `utime` and `statx` with `AT_STATX_DONT_SYNC` succeeded too. | The refusal is deferred only if `/proc` shows a call that must send another request. |
+| The worker dies between the two requests | Six readers read a private file 29 times in 36 crashes. | The refusal is a persistent record until the reply. No read succeeded in 36 crashes and 36 reloads. |
+
+Their tests are `permissions::squashed_root_cannot_use_a_cached_directory_without_an_attribute_request` and `permissions::refusal_of_a_squashed_root_survives_a_crash_of_the_worker`.
+
+**Cost.** By the source, root enters a file system that is mounted on such a directory. Its other calls still drop the entry: `ENOMEM` would keep it, but would be a wrong error on every kernel.
 
 **Failed attempt for other files.** A build did the same for every kind of file. But `link` requests no attributes of its source, so root linked a file of a private directory into a public one
 (`permissions::squashed_root_cannot_link_a_file_of_a_private_directory`).

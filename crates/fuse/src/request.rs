@@ -77,6 +77,15 @@ impl Caller {
         User { uid: self.uid, gid: self.gid, supplementary_groups }
     }
 
+    /// Keeps `value` until the reply, after which the kernel cannot resend the request.
+    pub(crate) fn drop_after_reply(&self, value: impl Send + 'static) {
+        let request = self.request.clone();
+        tokio::spawn(async move {
+            request.reply.wait().await;
+            drop(value);
+        });
+    }
+
     pub(crate) fn is_interrupted(&self) -> bool {
         self.request.interrupt.initialized()
     }

@@ -45,6 +45,7 @@ pub enum RecordKind {
     DeferredPage = 20,
     PageState = 21,
     DeferredFailure = 22,
+    DeferredRefusal = 23,
 }
 
 /// A value that a [`Record`] can hold. Its encoding has at most [`MAX_RECORD_SIZE`] bytes.

@@ -9,6 +9,7 @@ mod descriptor_scan;
 mod lock_call;
 mod mappings;
 mod memory_lock;
+mod path_call;
 mod ring;
 mod status;
 mod system_call;

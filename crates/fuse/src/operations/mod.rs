@@ -60,6 +60,7 @@ pub(crate) struct FileSystem {
     directories: HandleTable<directory::OpenDirectory, directory::DirectoryRecord>,
     directory_entries: Mutex<moved_directories::DirectoryEntries>,
     recent_lookups: Mutex<recent_lookups::RecentLookups>,
+    deferred_refusals: Mutex<refused_lookups::DeferredRefusals>,
     open_directories: Mutex<acl_cache::OpenDirectories>,
     kernel_permissions: kernel_permissions::KernelPermissions,
     inodes: Mutex<InodeTable>,
@@ -86,6 +87,7 @@ impl FileSystem {
             directories: HandleTable::default(),
             directory_entries: Mutex::default(),
             recent_lookups: Mutex::default(),
+            deferred_refusals: Mutex::default(),
             open_directories: Mutex::default(),
             kernel_permissions: Default::default(),
             inodes: Mutex::default(),
@@ -101,7 +103,8 @@ impl FileSystem {
     }
 
     pub(crate) async fn get_attributes(&self, caller: &Caller, file: FileId) -> Result<FileAttr> {
-        if self.recent_lookups.lock().record_attribute_request(caller.thread_id, file) {
+        self.recent_lookups.lock().record_attribute_request(caller.thread_id);
+        if self.take_deferred_refusal(caller) == Some(file) {
             return Err(Errno::EACCES);
         }
         if file == SECRET_DIRECTORY {

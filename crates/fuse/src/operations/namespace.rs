@@ -37,18 +37,16 @@ impl FileSystem {
         {
             result = Box::pin(self.client.get_attributes(directory)).await;
         }
-        let mut is_refusal_deferred = false;
+        self.take_deferred_refusal(caller);
         if let Err(Error::File(FileError::AccessDenied)) = result
             && let Some(attributes) = Box::pin(self.find_cached_directory(caller, parent, name)).await
         {
-            (result, is_refusal_deferred) = (Ok(attributes), true);
+            self.defer_refusal(caller, attributes.file);
+            result = Ok(attributes);
         }
         let file = result.as_ref().ok().map(|attributes| (attributes.file, attributes.kind));
         let lookup = Lookup { parent, name: name.into(), result: file };
         let source = self.recent_lookups.lock().record_lookup(caller.thread_id, lookup);
-        if is_refusal_deferred {
-            self.recent_lookups.lock().defer_refusal(caller.thread_id);
-        }
         let attributes = result.map_err(to_errno)?;
         if let Some(source) = source {
             let entries = [(source.parent, &*source.name), (parent, name)];

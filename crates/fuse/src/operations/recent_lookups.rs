@@ -34,8 +34,6 @@ struct ThreadLookups {
     source: Option<Lookup>,
     /// The kernel checks a directory's permissions before each name, except between the two last names of a `rename`.
     has_later_permission_check: bool,
-    /// The thread may not resolve `latest`, which has succeeded only to keep the kernel's entry.
-    is_refusal_deferred: bool,
 }
 
 /// Omits the thread ID 0, which all callers outside the mount's PID namespace share.
@@ -50,18 +48,9 @@ impl RecentLookups {
         self.generations.iter_mut().find_map(|threads| threads.get_mut(&thread_id))
     }
 
-    /// Returns whether the request must fail in place of the thread's latest lookup.
-    pub(super) fn record_attribute_request(&mut self, thread_id: u32, file: FileId) -> bool {
-        let Some(thread) = self.find_thread(thread_id) else { return false };
-        thread.has_later_permission_check = true;
-        std::mem::take(&mut thread.is_refusal_deferred)
-            && thread.latest.result.is_some_and(|(id, _)| id == file)
-    }
-
-    /// Follows [`Self::record_lookup`].
-    pub(super) fn defer_refusal(&mut self, thread_id: u32) {
+    pub(super) fn record_attribute_request(&mut self, thread_id: u32) {
         if let Some(thread) = self.find_thread(thread_id) {
-            thread.is_refusal_deferred = true;
+            thread.has_later_permission_check = true;
         }
     }
 
@@ -83,10 +72,8 @@ impl RecentLookups {
         if self.generations[0].len() >= GENERATION_THREAD_COUNT {
             self.generations[1] = std::mem::take(&mut self.generations[0]);
         }
-        self.generations[0].insert(
-            thread_id,
-            ThreadLookups { latest, source, has_later_permission_check: false, is_refusal_deferred: false },
-        );
+        self.generations[0]
+            .insert(thread_id, ThreadLookups { latest, source, has_later_permission_check: false });
         alias
     }
 
@@ -123,7 +110,7 @@ mod tests {
         for _ in 0..2 {
             assert_eq!(lookups.record_lookup(1, target.clone()), Some(source.clone()));
         }
-        lookups.record_attribute_request(1, FileId::ROOT);
+        lookups.record_attribute_request(1);
         assert_eq!(
             [b"old", b"new"].map(|name| lookups.find_directory(1, FileId::ROOT, name)),
             [None, Some(FileId(7))]

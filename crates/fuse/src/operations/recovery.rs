@@ -58,7 +58,7 @@ impl FileSystem {
         for (record, value) in directory_records {
             self.insert_directory(record, value);
         }
-        Ok(())
+        self.restore_deferred_refusals()
     }
 }
 
@@ -80,6 +80,7 @@ mod tests {
             .add_root::<AppendRecord>("AppendOffsets")
             .add_root::<PositionRecord>("RingPosition")
             .add_root::<super::super::RequestRecord>("UnfinishedRequest")
+            .add_root::<super::super::refused_lookups::DeferredRefusal>("DeferredRefusal")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/handover.schema"));
     }
 }

@@ -2,9 +2,13 @@
 //!
 //! The kernel admits root, and drops a cached entry if its lookup gives `EACCES`. That makes `getcwd` fail for other users,
 //! and detaches the mounts below it. So the lookup succeeds, and the attribute request that follows it fails instead.
-//! The kernel sends that request for `stat`, and before it opens or searches the directory.
+//! The kernel sends that request for `stat`, and before it opens or searches the directory. A call that may send none,
+//! such as an open with `O_PATH`, is refused at the lookup.
 
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use stripefs_client::{Attributes, Error, FileError, FileId, FileKind, User};
+use stripefs_handover::{Persistent, Record, RecordKind, StoreError};
 use stripefs_protocol::metadata::ACCESS_ACL_ATTRIBUTE;
 
 use super::FileSystem;
@@ -15,6 +19,20 @@ const NOBODY: u32 = 65_534;
 /// `ACL_USER` and `ACL_GROUP`.
 const NAMED_USER_TAG: u8 = 2;
 const NAMED_GROUP_TAG: u8 = 8;
+
+/// It is persistent because the next worker may get the attribute request.
+#[derive(Serialize, Deserialize)]
+pub(super) struct DeferredRefusal {
+    thread_id: u32,
+    directory: FileId,
+}
+
+impl Persistent for DeferredRefusal {
+    const KIND: RecordKind = RecordKind::DeferredRefusal;
+}
+
+/// By thread ID.
+pub(super) type DeferredRefusals = FxHashMap<u32, Record<DeferredRefusal>>;
 
 /// Returns the users for whom `directory` has permissions: its owner, its group and the entries of its `acl`.
 fn list_candidate_users(directory: &Attributes, acl: &[u8]) -> Vec<User> {
@@ -29,6 +47,26 @@ fn list_candidate_users(directory: &Attributes, acl: &[u8]) -> Vec<User> {
 }
 
 impl FileSystem {
+    pub(super) fn defer_refusal(&self, &Caller { thread_id, .. }: &Caller, directory: FileId) {
+        let record = self.store.insert(&DeferredRefusal { thread_id, directory });
+        self.deferred_refusals.lock().insert(thread_id, record);
+    }
+
+    /// Returns the directory of the caller's previous lookup, if that has succeeded only to keep the kernel's entry.
+    pub(super) fn take_deferred_refusal(&self, caller: &Caller) -> Option<FileId> {
+        (caller.uid == 0).then_some(())?;
+        let record = self.deferred_refusals.lock().remove(&caller.thread_id)?;
+        let directory = record.read().directory;
+        caller.drop_after_reply(record);
+        Some(directory)
+    }
+
+    pub(super) fn restore_deferred_refusals(&self) -> Result<(), StoreError> {
+        let records = self.store.take_records::<DeferredRefusal>()?.into_iter();
+        self.deferred_refusals.lock().extend(records.map(|(record, refusal)| (refusal.thread_id, record)));
+        Ok(())
+    }
+
     /// Follows a refused lookup. Returns the directory that has `name`, if the kernel may have its entry.
     pub(super) async fn find_cached_directory(
         &self,
@@ -40,6 +78,7 @@ impl FileSystem {
         if caller.uid != 0 || caller.thread_id == 0 || is_own_thread(caller.thread_id) {
             return None;
         }
+        caller.get_thread().is_in_checked_path_call().await?.then_some(())?;
         let directory = self.client.get_attributes(parent).await.ok()?;
         let acl = self.client.get_extended_attribute(&caller.get_user(), parent, ACCESS_ACL_ATTRIBUTE).await;
         for user in list_candidate_users(&directory, &acl.unwrap_or_default()) {

@@ -5,7 +5,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown, fchown};
 use std::path::{Path, PathBuf};
 
 use libc::{EACCES, EPERM};
-use rustix::fs::{AtFlags, CWD, FileType, OFlags, XattrFlags};
+use rustix::fs::{AtFlags, CWD, FileType, OFlags, StatxFlags, XattrFlags};
 use stripefs_client::Striping;
 use stripefs_fuse::control::{self, ControlError};
 use stripefs_protocol::metadata::{ACCESS_ACL_ATTRIBUTE, Residency};
@@ -15,6 +15,7 @@ use crate::fixture::CommandRunner;
 use crate::support::*;
 use crate::system_calls::get_errno;
 use crate::threads::run_as_user;
+use crate::workers::{KILL, inject_fault};
 
 const OWNER: u32 = 5001;
 const STRANGER: u32 = 5002;
@@ -443,4 +444,48 @@ fn squashed_root_cannot_link_a_file_of_a_private_directory() {
         file
     });
     assert_eq!(get_errno(fs::hard_link(&path, cluster.get_path(0, "link"))), EACCES);
+}
+
+/// Creates `job` with mode 0777 in a parent with mode 0700, and opens it so that the kernel keeps its entry.
+fn create_private_directory(job: &Path) -> File {
+    run_as_user(OWNER, &[], Path::new("/"), || {
+        fs::create_dir_all(job).unwrap();
+        set_mode(job, 0o777);
+        set_mode(job.parent().unwrap(), 0o700);
+        File::open(job).unwrap()
+    })
+}
+
+#[test]
+fn refusal_of_a_squashed_root_survives_a_crash_of_the_worker() {
+    let cluster = start_squashing_cluster(1, "defaults");
+    let job = cluster.get_path(0, "home/job");
+    let _directory = create_private_directory(&job);
+    std::thread::scope(|scope| {
+        let faults = scope.spawn(|| (0..4).for_each(|_| inject_fault(&cluster, KILL)));
+        run_in_parallel(6, |_| {
+            while !faults.is_finished() {
+                assert!(fs::metadata(&job).is_err(), "root has resolved {job:?}");
+            }
+        });
+    });
+}
+
+#[test]
+fn squashed_root_cannot_use_a_cached_directory_without_an_attribute_request() {
+    let cluster = start_squashing_cluster(1, "defaults");
+    let job = cluster.get_path(0, "home/job");
+    let _directory = create_private_directory(&job);
+    for flags in [OFlags::PATH, OFlags::PATH | OFlags::DIRECTORY, OFlags::WRONLY] {
+        let result = rustix::fs::open(&job, flags, rustix::fs::Mode::empty());
+        assert_eq!(result.err(), Some(rustix::io::Errno::ACCESS), "{flags:?}");
+    }
+    for (flags, mask) in
+        [(AtFlags::STATX_DONT_SYNC, StatxFlags::MODE), (AtFlags::empty(), StatxFlags::empty())]
+    {
+        let result = rustix::fs::statx(CWD, &job, flags, mask);
+        assert_eq!(result.err(), Some(rustix::io::Errno::ACCESS), "{flags:?}, {mask:?}");
+    }
+    assert_eq!(rustix::fs::listxattr(&job, &mut [0_u8; 64]), Err(rustix::io::Errno::ACCESS));
+    assert_eq!(get_errno(fs::create_dir(&job)), EACCES);
 }
