@@ -30,7 +30,7 @@ An `archive` that meets such a record fails once, as it does beside any write.
 
 A write or an extension past the record raises the size over the uncopied part, which then reads as a hole. If the appender dies, the hole stays.
 Neither that writer's object nor the hole's knows of the record. A program that takes its offset from the size is not affected, since that query waits for the copy.
-`a_write_past_a_stalled_append_leaves_no_hole_in_it` shows it. The script of the attempt below no longer does, probably because its wait for the first byte now outlasts the copy.
+`a_write_past_a_stalled_append_leaves_no_hole_in_it` shows it, and `a_truncate_within_a_stalled_append_leaves_no_hole_in_it` shows the same for a new size within the record. The script of the attempt below no longer does, probably because its wait for the first byte now outlasts the copy.
 
 **Attempt.** In commit a72cc364, `STRIPEFS_WRITE_ORDER=complete-append` makes each write past the size that its client knows first query all objects, and copy any overflow.
 A mount that wrote past the record of a cut-off appender then read all 786,432 bytes, instead of 589,823. But nearly every write of a checkpoint extends the file: `drain-small` fell from 255, 299 and 317 MiB/s to 186, 219 and 184

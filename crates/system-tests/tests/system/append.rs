@@ -50,13 +50,21 @@ async fn concurrent_records_stay_whole_despite_delays_and_lost_replies() {
 #[tokio::test(start_paused = true)]
 async fn the_next_appender_finishes_the_record_of_a_dead_client() {
     let cluster = Cluster::start().await;
-    let ((first, link), (second, _)) = (cluster.open_file().await, cluster.open_file().await);
+    let ((first, link), (second, second_link)) = (cluster.open_file().await, cluster.open_file().await);
     link.set_interceptor(|request| match get_operation(request) {
         Some(Operation::CopyOverflow { .. }) => Fault::Delay(Duration::from_secs(2)),
         _ => Fault::None,
     });
     assert!(timeout(Duration::from_secs(1), first.append_data(create_data(1, 4 * UNIT + 5))).await.is_err());
+    let (copy_sender, copy_receiver) = std::sync::mpsc::channel();
+    second_link.set_interceptor(move |request| {
+        if let Some(Operation::CopyOverflow { offset, .. }) = get_operation(request) {
+            _ = copy_sender.send(*offset);
+        }
+        Fault::None
+    });
     assert_eq!(second.append_data(create_data(2, 9)).await, Ok(4 * UNIT + 5));
+    assert_eq!(copy_receiver.try_iter().min(), Some(UNIT), "the second appender has not copied the overflow");
     second.write_at(UNIT, create_data(3, 1)).await.unwrap();
     // The delayed copy arrives now.
     sleep_seconds(2).await;
@@ -327,4 +335,71 @@ async fn a_write_past_a_stalled_append_leaves_no_hole_in_it() {
     let (writer, _) = cluster.open_file().await;
     writer.write_at(1 + STALLED_LENGTH, create_data(3, 1)).await.unwrap();
     assert_eq!(read_runs(&writer).await, [(1, 1), (2, STALLED_LENGTH), (3, 1)], "the record has a hole");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the record has a hole")]
+async fn a_truncate_within_a_stalled_append_leaves_no_hole_in_it() {
+    let cluster = Cluster::start().await;
+    start_stalled_append(&cluster).await;
+    let (writer, _) = cluster.open_file().await;
+    writer.set_size(2 * UNIT).await.unwrap();
+    assert_eq!(read_runs(&writer).await, [(1, 1), (2, 2 * UNIT - 1)], "the record has a hole");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_completion_of_a_stalled_append_undoes_no_truncate() {
+    for size in [7, UNIT] {
+        // The leader starts its copy after 1 s.
+        for delay_milliseconds in [900, 999, 1000, 1001, 1002, 1005, 1100] {
+            let cluster = Cluster::start().await;
+            start_stalled_append(&cluster).await.set_interceptor(|_| Fault::Refuse);
+            let ((reader, _), (writer, _)) = (cluster.open_file().await, cluster.open_file().await);
+            let truncate = async {
+                sleep(Duration::from_millis(delay_milliseconds)).await;
+                writer.set_size(size).await.unwrap();
+            };
+            let case = format!("size={size}, delay_milliseconds={delay_milliseconds}");
+            let seen_size = tokio::join!(reader.get_size(), truncate).0.unwrap();
+            assert!([size, 1 + STALLED_LENGTH].contains(&seen_size), "{case}, seen_size={seen_size}");
+            sleep_seconds(5).await;
+            assert_eq!(read_runs(&reader).await, [(1, 1), (2, size - 1)], "{case}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_append_is_completed_despite_the_failure_of_any_server() {
+    for host in 1..=4 {
+        for restarts_metadata in [false, true] {
+            let cluster = Cluster::start().await;
+            start_stalled_append(&cluster).await.set_interceptor(|_| Fault::Refuse);
+            let (reader, _) = cluster.open_file().await;
+            cluster.stop_server(get_address(host));
+            if restarts_metadata {
+                cluster.restart_metadata();
+                sleep_seconds(5).await;
+            }
+            assert_eq!(
+                read_runs(&reader).await,
+                [(1, 1), (2, STALLED_LENGTH)],
+                "host={host}, restarts_metadata={restarts_metadata}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the size waits for the leader")]
+async fn a_size_after_a_stalled_append_needs_no_leader() {
+    let cluster = Cluster::start().await;
+    start_stalled_append(&cluster).await;
+    let (reader, link) = cluster.open_file().await;
+    sleep_seconds(1).await;
+    link.set_interceptor(|request| match request {
+        Request::Metadata(_) => Fault::Refuse,
+        Request::Storage(_) => Fault::None,
+    });
+    let size = reader.get_size().await.expect("the size waits for the leader");
+    assert!([1, 1 + STALLED_LENGTH].contains(&size), "size={size}");
 }

@@ -284,12 +284,37 @@ async fn an_archive_copy_never_ends_within_an_append() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_dirty_copy_and_its_file_are_deleted_promptly_unless_the_tier_fails() {
+    for restarts_in_outage in [false, true] {
+        let fixture = Fixture::start().await;
+        let file_exists = async || fixture.client.get_archive_state(fixture.file.get_id()).await.is_ok();
+        fixture.run_action(ArchiveAction::Archive).await.unwrap();
+        fixture.file.write_at(0, create_data(2, 1)).await.unwrap();
+        fixture.file.close().await.unwrap();
+        let error_percent = if restarts_in_outage { 100 } else { 0 };
+        fixture.cluster.tier.set_faults(TierFaults { error_percent, ..TierFaults::default() });
+        fixture.client.unlink_file(ROOT, FileId::ROOT, b"file").await.unwrap();
+        sleep_seconds(3).await;
+        if restarts_in_outage {
+            fixture.cluster.restart_metadata();
+            sleep_seconds(60).await;
+            assert!(file_exists().await, "the new leader has deleted the file before its copy");
+            fixture.cluster.tier.set_faults(TierFaults::default());
+            wait_until("the file is deleted", async || !file_exists().await).await;
+        }
+        assert!(!file_exists().await && fixture.list_objects().is_empty(), "{restarts_in_outage}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_file_with_a_stale_copy_is_deleted_only_after_that_copy() {
     for stale_copy in ["dirty", "backing", "replaced"] {
         let fixture = Fixture::start().await;
         let (client, tier) = (&fixture.client, &fixture.cluster.tier);
         let file_exists = async |file| client.get_archive_state(file).await.is_ok();
         fixture.run_action(ArchiveAction::Archive).await.unwrap();
+        let stale_manifest =
+            fixture.list_objects().into_iter().find(|key| key.ends_with("/manifest")).unwrap();
         if stale_copy == "backing" {
             fixture.run_action(ArchiveAction::Release).await.unwrap();
             tier.set_faults(TierFaults { max_delay: Duration::from_secs(1), ..TierFaults::default() });
@@ -303,13 +328,17 @@ async fn a_file_with_a_stale_copy_is_deleted_only_after_that_copy() {
         assert_eq!(is_restoring, stale_copy == "backing");
         fixture.file.close().await.unwrap();
         client.unlink_file(ROOT, FileId::ROOT, b"file").await.unwrap();
+        let other_file = open_striped(client, 1).await;
+        other_file.close().await.unwrap();
+        client.unlink_file(ROOT, FileId::ROOT, b"file").await.unwrap();
+        sleep_seconds(3).await;
+        assert!(!file_exists(other_file.get_id()).await, "the tier delays the deletion of another file");
         sleep(Duration::from_secs(60)).await;
         assert!(file_exists(fixture.file.get_id()).await, "the file with a {stale_copy} copy is deleted");
 
         tier.set_faults(TierFaults::default());
         wait_until("the file is deleted", async || !file_exists(fixture.file.get_id()).await).await;
-        let manifest_count = fixture.list_objects().iter().filter(|key| key.ends_with("/manifest")).count();
-        assert!(manifest_count <= usize::from(stale_copy == "replaced"), "the {stale_copy} copy remains");
+        assert!(!fixture.list_objects().contains(&stale_manifest), "the {stale_copy} copy remains");
         wait_until("all copies are deleted", async || fixture.list_objects().is_empty()).await;
     }
 }

@@ -848,3 +848,26 @@ async fn a_truncate_does_not_wait_for_the_recall_that_it_blocks() {
         "the write must wait for the store"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_learns_of_a_stalled_append_that_the_leader_has_completed() {
+    const RECORD_LENGTH: u64 = 4 * UNIT + 5;
+    let cluster = Cluster::start().await;
+    let (appender, link) = cluster.open_file().await;
+    appender.append_data(create_data(1, 1)).await.unwrap();
+    let mount = Mount::start(&cluster).await;
+    link.set_interceptor(|request| match request {
+        Request::Storage(StorageRequest::Mutate(stripefs_protocol::storage::Mutate {
+            operation: stripefs_protocol::storage::Operation::CopyOverflow { .. },
+            ..
+        })) => Fault::Refuse,
+        _ => Fault::None,
+    });
+    let append = appender.append_data(create_data(2, RECORD_LENGTH));
+    assert!(tokio::time::timeout(Duration::from_millis(500), append).await.is_err());
+    link.set_interceptor(|_| Fault::Refuse);
+    assert_eq!(cluster.open_file().await.0.get_size().await, Ok(1 + RECORD_LENGTH));
+    sleep(PAGE_LEASE_DURATION).await;
+    assert_eq!(mount.get_size(), 1 + RECORD_LENGTH);
+    assert_eq!(mount.lease.get_size().await, Ok(1 + RECORD_LENGTH));
+}

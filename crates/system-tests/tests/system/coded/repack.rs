@@ -137,12 +137,11 @@ async fn an_old_file_is_repacked_once_unless_its_user_chose_whole_copies() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_repack_that_completes_an_append_recalls_the_cached_size() {
-    // From cluster version 5, no reader gets the size before the completion.
+/// Returns the distinct sizes that a caching client sees from a dead appender's last record until after the repack.
+async fn list_sizes_after_dead_appender(starts_unfinalized: bool) -> Vec<u64> {
     let configure = |options: &mut MetadataOptions| {
         configure_repacks(options);
-        options.starts_unfinalized = true;
+        options.starts_unfinalized = starts_unfinalized;
     };
     let (mut setup, _) = CodedFile::start_written(Coding::Automatic, configure).await;
     setup.file.set_size(0).await.unwrap();
@@ -161,7 +160,17 @@ async fn a_repack_that_completes_an_append_recalls_the_cached_size() {
         sleep_seconds(1).await;
     }
     sizes.dedup();
-    assert_eq!(sizes, [SIZE + UNIT, SIZE + UNIT + 5]);
+    sizes
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repack_that_completes_an_append_recalls_the_cached_size() {
+    assert_eq!(list_sizes_after_dead_appender(true).await, [SIZE + UNIT, SIZE + UNIT + 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_cached_size_is_within_the_record_of_a_dead_appender() {
+    assert_eq!(list_sizes_after_dead_appender(false).await, [SIZE + UNIT + 5]);
 }
 
 #[tokio::test(start_paused = true)]
