@@ -40,6 +40,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Holes in place of compaction](hole-punching.md)
 - [Coded writes](coded-writes.md)
 - [Speed of coded writes and reads](coded-path.md)
+- [CPU time and latency of the default write path](data-path.md)
 - [When a file gets groups, and how coded data fills a pool](coding-groups.md)
 - [Small records](small-records.md)
 - [Small records on hard disks](hard-disk-reads.md)
