@@ -291,7 +291,8 @@ pub(super) fn select_branch<'a>(
     // A later restore may have left this branch for the other one, whose newest objects or copy are now hidden.
     let can_hide_data = loss.can_hide_objects || disks.tier_loss.can_hide_copy(&original.record, evidence);
     // A restore since the start of this branch has not continued it, and an unlink may have deleted the history that it chose.
-    let was_rejected = !is_chosen && branch - backup.generation.get_branch() < disks.earlier_restore_count;
+    let was_rejected =
+        !is_chosen && is_replaced && branch - backup.generation.get_branch() < disks.earlier_restore_count;
     // Nothing proves that the objects of the branch have that truncate.
     let has_diverged = was_rejected
         || has_conflict
