@@ -137,7 +137,10 @@ impl TestCluster {
 fn six_servers_code_large_files_by_default_and_the_commands_say_so() {
     let cluster = TestCluster::start(6, 2);
     let expected = generate_data(1, FILE_SIZE);
-    fs::write(cluster.get_path(0, "file"), &expected).unwrap();
+    // With a raised `fs.fuse.max_pages_limit`, one call would also code the file's start.
+    let mut file = fs::File::create(cluster.get_path(0, "file")).unwrap();
+    expected.chunks(1 << 20).for_each(|chunk| std::io::Write::write_all(&mut file, chunk).unwrap());
+    drop(file);
     assert_eq!(cluster.get_layout("file")["code"], json!({"data_count": 4, "parity_count": 1}));
     assert_contains(&cluster.run_command("getstripe mnt/1/file"), "code 4+1");
     assert_eq!(cluster.run_command("getstripe --parity-count mnt/1/file"), "1\n");
