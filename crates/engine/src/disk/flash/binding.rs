@@ -142,11 +142,17 @@ pub fn recover_from_flash(
     if directory.open_file(MARKER_NAME)?.is_some() {
         let (journal, label) =
             open_bound_files(device, disk, checkpoint.nonce).map_err(OpenError::MissingFlash)?;
-        let replayed_bytes = replay_journal(&*journal, directory, checkpoint)?;
-        if let Some(label) = label {
-            LabelFile::open(directory)?.write_label(label)?;
+        if let Some(replayed_bytes) = replay_journal(&*journal, directory, checkpoint)? {
+            if let Some(label) = label {
+                LabelFile::open(directory)?.write_label(label)?;
+            }
+            tracing::info!(disk, replayed_bytes, "replayed the journal on flash");
+        } else {
+            tracing::warn!(
+                disk,
+                "the disk is older than its journal on flash, and starts as a rolled-back disk"
+            );
         }
-        tracing::info!(disk, replayed_bytes, "replayed the journal on flash");
     }
     // Also if it is absent, because its removal may not be durable yet.
     Ok(remove_marker(directory)?)

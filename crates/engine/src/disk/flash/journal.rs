@@ -13,12 +13,13 @@ use crate::disk::OpenError;
 use crate::disk::files::{Directory, File};
 use crate::disk::index::Checkpoint;
 use crate::disk::log::batch::BATCH_ALIGNMENT;
+use crate::disk::log::recovery::has_batch;
 use crate::disk::log::segments::{LogPosition, get_segment_name};
 
 /// As in the log, no two records share a sector.
 const BLOCK_BYTES: u64 = BATCH_ALIGNMENT;
 const MAX_RECORD_BYTES: u64 = 1 << 20;
-const HEADER_BYTES: usize = 48;
+const HEADER_BYTES: usize = 56;
 
 /// Consecutive batches of one segment.
 pub struct LogRange {
@@ -30,12 +31,15 @@ struct RecordHeader {
     position: LogPosition,
     length: u64,
     checksum: u32,
+    /// The disk had flushed the batches up to this one.
+    disk_counter: u64,
 }
 
 impl RecordHeader {
     /// File data cannot imitate a header, because no client knows `nonce`. Its complement differs from a batch's header.
     fn encode(&self, nonce: u64) -> Vec<u8> {
-        let words = [!nonce, self.position.segment, self.position.offset, self.length, self.checksum.into()];
+        let Self { position, length, checksum, disk_counter } = *self;
+        let words = [!nonce, position.segment, position.offset, length, checksum.into(), disk_counter];
         let mut bytes = words.map(u64::to_le_bytes).as_flattened().to_vec();
         bytes.extend(u64::from(compute_checksum(&bytes)).to_le_bytes());
         bytes
@@ -44,7 +48,8 @@ impl RecordHeader {
     fn decode(bytes: &[u8], nonce: u64) -> Option<Self> {
         let get_word = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
         let position = LogPosition { segment: get_word(1), offset: get_word(2) };
-        let header = Self { position, length: get_word(3), checksum: get_word(4) as u32 };
+        let header =
+            Self { position, length: get_word(3), checksum: get_word(4) as u32, disk_counter: get_word(5) };
         (header.encode(nonce) == bytes).then_some(header)
     }
 }
@@ -81,6 +86,7 @@ impl Journal {
     pub fn append_range(
         &mut self,
         range: &LogRange,
+        disk_counter: u64,
         read_segment: impl Fn(u64, usize, &mut Vec<u8>) -> io::Result<()>,
     ) -> io::Result<()> {
         let (mut position, end_offset) = (range.start, range.start.offset + range.length);
@@ -92,8 +98,8 @@ impl Journal {
             if length > 0 {
                 self.buffer.clear();
                 read_segment(position.offset, length as usize, &mut self.buffer)?;
-                let mut header = RecordHeader { position, length, checksum: compute_checksum(&self.buffer) }
-                    .encode(self.nonce);
+                let checksum = compute_checksum(&self.buffer);
+                let mut header = RecordHeader { position, length, checksum, disk_counter }.encode(self.nonce);
                 header.resize(BLOCK_BYTES as usize, 0);
                 self.file.write_slices(offset, &mut [IoSlice::new(&header), IoSlice::new(&self.buffer)])?;
             }
@@ -109,30 +115,40 @@ impl Journal {
 }
 
 /// Durably writes all intact records after `checkpoint` to their segments in `disk`, and returns their bytes.
+///
+/// Returns `None` and writes nothing if `disk` is an older copy. It lacks what bypassed the journal or has left it, so the
+/// records would follow a gap, or refer to copy segments that it does not have.
 pub fn replay_journal(
     file: &dyn File,
     disk: &dyn Directory,
     checkpoint: &Checkpoint,
-) -> Result<u64, OpenError> {
+) -> Result<Option<u64>, OpenError> {
     let read_journal = |offset, length| file.read_bytes(offset, length).map_err(OpenError::MissingFlash);
     let file_length = file.get_length().map_err(OpenError::MissingFlash)?;
-    let (mut offset, mut replayed_bytes, mut segments) = (0, 0, BTreeSet::new());
+    let mut records = Vec::new();
+    for offset in (BLOCK_BYTES..file_length).step_by(BLOCK_BYTES as usize) {
+        let header =
+            RecordHeader::decode(&read_journal(offset - BLOCK_BYTES, HEADER_BYTES)?, checkpoint.nonce);
+        records.extend(header.map(|header| (offset, header)));
+    }
+    let disk_counter = records.iter().map(|(_, header)| header.disk_counter).max().unwrap_or_default();
+    if !has_batch(disk, checkpoint, disk_counter)? {
+        return Ok(None);
+    }
+
+    let (mut replayed_bytes, mut segments) = (0, BTreeSet::new());
     // Segments before the checkpoint's may have been deleted, or renamed for reuse.
     let is_needed = |header: &RecordHeader| {
         let end = header.position.add_bytes(header.length);
         (end.segment, end.offset) > (checkpoint.position.segment, checkpoint.position.offset)
     };
-    while offset + BLOCK_BYTES < file_length {
-        let header = RecordHeader::decode(&read_journal(offset, HEADER_BYTES)?, checkpoint.nonce);
-        offset += BLOCK_BYTES;
-        let Some(header) = header.filter(is_needed) else { continue };
+    for (offset, header) in records.into_iter().filter(|(_, header)| is_needed(header)) {
         let bytes = read_journal(offset, header.length as usize)?;
         // Otherwise the record is torn, or partly overwritten by a later one.
         if compute_checksum(&bytes) == header.checksum {
             let segment_file = disk.create_file(&get_segment_name(header.position.segment))?;
             segment_file.write_bytes(header.position.offset, &bytes)?;
             segments.insert(header.position.segment);
-            offset += header.length;
             replayed_bytes += header.length;
         }
     }
@@ -140,5 +156,5 @@ pub fn replay_journal(
         disk.create_file(&get_segment_name(segment))?.flush_data()?;
     }
     disk.flush_names()?;
-    Ok(replayed_bytes)
+    Ok(Some(replayed_bytes))
 }

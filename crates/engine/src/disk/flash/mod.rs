@@ -172,9 +172,11 @@ impl Engine {
         }
 
         let (start_time, previous_bytes) = (Instant::now(), journal.appended_bytes);
+        let disk_counter = self.destager.get_disk_counter();
         let append_range = |(range, written): &(LogRange, &WrittenBatch)| {
-            journal
-                .append_range(range, |offset, length, buffer| written.file.read_into(offset, length, buffer))
+            journal.append_range(range, disk_counter, |offset, length, buffer| {
+                written.file.read_into(offset, length, buffer)
+            })
         };
         if let Err(error) = ranges.iter().try_for_each(append_range).and_then(|()| journal.flush_records()) {
             return self.abandon_flash(&mut guard, &error).map(|()| false);

@@ -139,6 +139,13 @@ impl LogReader<'_> {
     }
 }
 
+/// Returns whether the log in `directory` has reached the batch `counter`. Verifies only headers.
+pub fn has_batch(directory: &dyn Directory, checkpoint: &Checkpoint, counter: u64) -> io::Result<bool> {
+    let reader = LogReader { directory, damage: &DamageLog::default(), nonce: checkpoint.nonce };
+    Ok(checkpoint.counter.max(read_watermark(directory, checkpoint.nonce)?) >= counter
+        || checkpoint.counter + reader.read_headers(checkpoint)?.len() as u64 >= counter)
+}
+
 /// Passes each whole batch after `checkpoint` to `apply_batch`.
 pub fn replay_log(
     directory: &dyn Directory,

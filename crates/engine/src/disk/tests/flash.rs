@@ -145,6 +145,24 @@ fn a_crashed_target_refuses_any_other_flash_and_still_opens_with_its_own() {
     assert_eq!(count_entries(&recover_with_flash(&crashed, &crashed.connect_flash()).unwrap()), 1);
 }
 
+/// With a bypass, the journal has a gap. Without one it still lacks what compaction has written since the copy.
+#[test]
+fn an_older_copy_of_the_disk_from_the_same_start_ignores_the_journal() {
+    for (length, has_gap) in [(50_000, true), (1000, false)] {
+        let (disk, _flash, store) = create_store();
+        write_range(&store, REPLICA, 1, 0..1000);
+        store.engine.destage_batches(u64::MAX).unwrap();
+        let (older_copy, expected_counter) = (disk.copy_disk(), store.get_identity().durable_counter);
+        write_range(&store, REPLICA, 2, 0..length);
+        store.engine.destage_batches(u64::MAX).unwrap();
+        write_range(&store, REPLICA, 3, 0..1000);
+        let reopened = recover_with_flash(&older_copy, &disk.copy_disk().connect_flash())
+            .unwrap_or_else(|error| panic!("has_gap={has_gap}: {error}"));
+        let actual = (count_entries(&reopened), reopened.get_identity().durable_counter);
+        assert_eq!(actual, (1, expected_counter), "has_gap={has_gap}");
+    }
+}
+
 #[test]
 fn a_stopped_target_needs_no_flash_and_leaves_no_file_there() {
     let (disk, flash, store) = create_store();
