@@ -17,6 +17,7 @@ use crate::disk::{OpenError, slot_file};
 pub const MARKER_NAME: &str = "needs-flash";
 pub const JOURNAL_NAME: &str = "journal";
 const IDENTITY_NAME: &str = "identity";
+const FILE_NAMES: [&str; 3] = [IDENTITY_NAME, LABEL_NAME, JOURNAL_NAME];
 /// The size of `label` and `identity` together.
 const SLOT_FILE_BYTES: u64 = 16 << 10;
 /// A larger journal stays unused, because it never holds more than the disk writes in `MAX_BACKLOG_DURATION`.
@@ -70,13 +71,13 @@ struct Identity {
 /// The open files on flash.
 pub struct Binding {
     pub journal: Journal,
-    pub label_file: Arc<dyn File>,
+    label_file: Arc<dyn File>,
     directory: Arc<dyn Directory>,
 }
 
 fn remove_files(directory: &dyn Directory) {
     // The next binding overwrites what remains.
-    [IDENTITY_NAME, LABEL_NAME, JOURNAL_NAME].iter().for_each(|name| drop(directory.remove_file(name)));
+    FILE_NAMES.iter().for_each(|name| drop(directory.remove_file(name)));
 }
 
 impl Binding {
@@ -92,6 +93,19 @@ impl Binding {
             Ok(Self { journal, label_file, directory: directory.clone() })
         };
         create_files().inspect_err(|_| remove_files(&*directory))
+    }
+
+    /// Fails if a file was deleted. Its writes and flushes still succeed, but no start would find them.
+    pub fn check_files(&self) -> io::Result<()> {
+        FILE_NAMES.iter().try_for_each(|name| {
+            let file = self.directory.open_file(name)?;
+            file.map(drop).ok_or_else(|| io::Error::other(format!("the file {name:?} was deleted")))
+        })
+    }
+
+    pub fn write_label(&self, label: &DiskLabel) -> io::Result<()> {
+        slot_file::write_value(&*self.label_file, label)?;
+        self.check_files()
     }
 
     /// The disk must have no marker.

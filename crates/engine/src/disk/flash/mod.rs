@@ -20,10 +20,10 @@ use self::binding::{Binding, create_marker, remove_marker};
 pub use self::binding::{FlashDevice, FlashOptions, MARKER_NAME, recover_from_flash};
 pub use self::destage::{Destager, MAX_UNDESTAGED_SEGMENT_COUNT};
 use self::journal::{Journal, LogRange};
+use super::Engine;
 use super::calibration::MIN_SLOW_FLUSH_DURATION;
 use super::log::writer::WrittenBatch;
 use super::maintenance::Signal;
-use super::{Engine, slot_file};
 
 /// The journal holds at most what the disk writes in this time, since a flush that bypasses it waits for all of that.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(1);
@@ -95,9 +95,7 @@ impl Engine {
         let Some(device) = &self.flash.device else { return Ok(()) };
         let binding = Binding::create_files(device, self.disk, self.nonce);
         let mut attachment = self.flash.attachment.lock();
-        let write_label = |binding: Binding| {
-            slot_file::write_value(&*binding.label_file, &self.label.get_label()).map(|()| binding)
-        };
+        let write_label = |binding: Binding| binding.write_label(&self.label.get_label()).map(|()| binding);
         match binding.and_then(write_label) {
             Ok(binding) if self.flash.is_detached.load(Ordering::Relaxed) => binding.remove_files(),
             Ok(binding) => {
@@ -152,9 +150,10 @@ impl Engine {
             return Ok(false);
         }
         let mut guard = self.flash.attachment.lock();
-        let Some(Attachment { binding: Binding { journal, .. }, pause_end, .. }) = &mut *guard else {
+        let Some(Attachment { binding, pause_end, .. }) = &mut *guard else {
             return Ok(false);
         };
+        let journal = &mut binding.journal;
         let (ranges, costs) = (list_ranges(batches), self.get_disk_costs());
         let log_bytes: u64 = ranges.iter().map(|(range, _)| range.length).sum();
         let required_bytes = Journal::compute_required_bytes(ranges.iter().map(|(range, _)| range));
@@ -178,7 +177,8 @@ impl Engine {
                 written.file.read_into(offset, length, buffer)
             })
         };
-        if let Err(error) = ranges.iter().try_for_each(append_range).and_then(|()| journal.flush_records()) {
+        let result = ranges.iter().try_for_each(append_range).and_then(|()| journal.flush_records());
+        if let Err(error) = result.and_then(|()| binding.check_files()) {
             return self.abandon_flash(&mut guard, &error).map(|()| false);
         }
         let duration = start_time.elapsed();
@@ -187,7 +187,7 @@ impl Engine {
             *pause_end = Instant::now() + SLOW_FLASH_PAUSE_FACTOR * duration;
         }
         self.flash.status.lock().written_bytes += log_bytes;
-        self.destager.add_batches(batches, journal.appended_bytes - previous_bytes);
+        self.destager.add_batches(batches, binding.journal.appended_bytes - previous_bytes);
         if self.destager.is_destage_due(limit_bytes, MAX_DESTAGE_DELAY) {
             self.flash.signal.notify_thread();
         }
@@ -202,7 +202,7 @@ impl Engine {
         let mut guard = self.flash.attachment.lock();
         self.check_health().map_err(io::Error::other)?;
         if let Some(attachment) = &mut *guard {
-            match slot_file::write_value(&*attachment.binding.label_file, &label) {
+            match attachment.binding.write_label(&label) {
                 Ok(()) if label.incarnations == self.label.get_label().incarnations => {
                     attachment.label_change_time.get_or_insert_with(Instant::now);
                     self.label.set_label(label);

@@ -111,6 +111,27 @@ fn a_flash_device_that_fails_or_is_full_loses_nothing_and_can_return() {
 }
 
 #[test]
+fn no_change_and_no_label_is_confirmed_from_files_that_were_deleted_on_flash() {
+    let label = DiskLabel { last_epoch: Epoch(5), ..DiskLabel::default() };
+    for name in ["journal", "identity", "label"] {
+        for writes_label in [false, true] {
+            let (disk, flash, store) = create_store();
+            write_range(&store, REPLICA, 1, 0..1000);
+            flash.open_directory().remove_file(name).unwrap();
+            if writes_label {
+                store.write_label(label.clone()).unwrap();
+            } else {
+                write_range(&store, REPLICA, 2, 1000..2000);
+            }
+            assert_eq!(store.get_flash_status().unwrap().state, FlashState::Failed, "name={name}");
+            let reopened = open_without_maintenance(&lose_power(&disk)).unwrap();
+            assert_eq!(count_entries(&reopened), if writes_label { 1 } else { 2 });
+            assert_eq!(reopened.get_label() == label, writes_label);
+        }
+    }
+}
+
+#[test]
 fn a_failed_destage_fails_the_target_and_keeps_the_journal() {
     let (disk, _flash, store) = create_store();
     write_range(&store, REPLICA, 1, 0..1000);
