@@ -45,6 +45,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Small records](small-records.md)
 - [Small records on hard disks](hard-disk-reads.md)
 - [Reading fragments from hard disks](shard-reads.md)
+- [A journal on flash](flash.md)
 
 ## Load and slow nodes
 
