@@ -38,7 +38,7 @@ We logged the model's requests, and mapped them to files with `xfs_bmap`. Seeks 
 
 ## Step 1: large flushes
 
-Four limits kept the flushes at about 3 MiB. We removed them together, which raised 2 GiB of 512 writers from about 380 to 781.
+Four limits kept the flushes at about 3 MiB. We removed them together, which raised 2 GiB of 512 writers from 297 to 781.
 
 - The window's target of 100 ms covered two flushes, and so left 18 ms for the data of each. It is now twice the flush interval: the append latency / 0.15, at most 250 ms.
 - A flush covered at most 64 batches, and each arrival during a flush made one. Early batches now grow geometrically.
@@ -64,6 +64,18 @@ The costs come from a scratch file. The log's own flushes mix the fixed cost wit
   Clocks that disagree cost only that gain.
 - **Dead segments** stay on a dedicated disk until the log overwrites them, so only a disk's first fill needs zeros.
 - A label whose change is within one sector takes one flush instead of two.
+
+## What limits each case
+
+| Case | Result | Limit |
+|---|--:|---|
+| 512 x 1 MiB with a drain, 8 GiB | 512 and 637; 529 on `reordering` with ext4 | About a quarter of the busy time goes to flushes. The run of 512 also read 2.9 GiB for the drain, and the others 0.7 and 0.8. |
+| 512 x 47,008 B with a drain, 8 GiB | 170 | Without the drain, the median call took 80 ms, or over six flushes of 0.7 MiB. The zeros took a third of the time. |
+| 8 x 16 MiB | 300 | A call is two sequential requests, each with several flushes of about 2 MiB. The zeros double the bytes. |
+| One writer of 1 MiB | 29; 34 on `reordering` with ext4 | The median call is two flushes, 23 ms, which allows 43. The rest is zeros, labels and a slow first second. |
+| One writer of 8 KiB, calls/s | 78 and 90; 91 on `reordering` with ext4 | One flush, 10 ms |
+
+These are first fills. We did not measure a hard disk that overwrites dead segments, which needs no zeros.
 
 ## Failures
 
