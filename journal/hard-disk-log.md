@@ -69,11 +69,11 @@ The costs come from a scratch file. The log's own flushes mix the fixed cost wit
 
 | Case | Result | Limit |
 |---|--:|---|
-| 512 x 1 MiB with a drain, 8 GiB | 512 and 637; 529 on `reordering` with ext4 | About a quarter of the busy time goes to flushes. The run of 512 also read 2.9 GiB for the drain, and the others 0.7 and 0.8. |
+| 512 x 1 MiB with a drain, 8 GiB | 399 and 700, and before the last change 512 and 637; 529 on `reordering` with ext4 | About a third of the busy time goes to flushes and seeks. The run of 399 shared the machine with a load average of 300, and had a write of 3.0 s. The run of 512 also read 2.9 GiB for the drain, and the others 0.7 and 0.8. |
 | 512 x 47,008 B with a drain, 8 GiB | 170 | Without the drain, the median call took 80 ms, or over six flushes of 0.7 MiB. The zeros took a third of the time. |
-| 8 x 16 MiB | 300 | A call is two sequential requests, each with several flushes of about 2 MiB. The zeros double the bytes. |
-| One writer of 1 MiB | 29; 34 on `reordering` with ext4 | The median call is two flushes, 23 ms, which allows 43. The rest is zeros, labels and a slow first second. |
-| One writer of 8 KiB, calls/s | 78 and 90; 91 on `reordering` with ext4 | One flush, 10 ms |
+| 8 x 16 MiB | 288 and 300 | A call is two sequential requests, each with several flushes of about 2 MiB. The zeros double the bytes. |
+| One writer of 1 MiB | 25 to 30; 34 on `reordering` with ext4 | The median call is two flushes, 23 ms, which allows 43. The rest is zeros, labels and a slow first second. |
+| One writer of 8 KiB, calls/s | 49 to 90; 91 on `reordering` with ext4 | One flush, 10 ms |
 
 These are first fills. We did not measure a hard disk that overwrites dead segments, which needs no zeros.
 
