@@ -11,7 +11,7 @@ use super::Engine;
 use super::index::replica::Replica;
 use super::index::shard::Shard;
 use super::log::blob::Blob;
-use super::planned_reads::{RunReader, locate_parts};
+use super::planned_reads::{RunReader, is_large_read, locate_parts};
 use super::scheduler::ReadMode;
 use crate::assembly::assemble_payload;
 use crate::extent_map::Run;
@@ -69,7 +69,8 @@ impl Engine {
         let _pin = self.read_epoch.pin_segments();
         let (_, runs) = self.find_fragment_runs(id, key, range).ok()?;
         let parts = runs.iter().filter_map(Run::get_data_part);
-        self.scheduler.queue_ranges(locate_parts(&mut self.create_segment_reader(), parts))
+        self.scheduler
+            .queue_ranges(locate_parts(&mut self.create_segment_reader(), parts), is_large_read(&runs))
     }
 
     /// Returns the offsets in the shard of the bytes `range` of a fragment, and their runs.

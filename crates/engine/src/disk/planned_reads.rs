@@ -13,8 +13,8 @@ use super::scheduler::{ReadMode, SegmentRange, WINDOW_BYTES};
 use crate::StoreError;
 use crate::extent_map::Run;
 
-/// A smaller read is probably a random one, so it starts no sample.
-const MIN_SAMPLED_READ_BYTES: u64 = 32 << 10;
+/// A smaller request is probably a random one. It starts no read-ahead, and no sample of the disk's speed.
+const MIN_LARGE_READ_BYTES: u64 = 32 << 10;
 /// A destination's disk takes this much at once, so that it writes while the source reads the next band.
 const BAND_BYTES: u64 = 4 * WINDOW_BYTES;
 const SAMPLED_RUN_COUNT: usize = 32;
@@ -44,17 +44,26 @@ impl Engine {
         parts: impl Iterator<Item = (Blob, Range<u64>)>,
     ) {
         if self.scheduler.is_seek_bound() {
-            self.schedule_parts(reader, parts)
+            self.schedule_parts(reader, parts, true)
         } else {
             reader.prefetch_parts(parts)
         }
     }
 
     /// Waits until the scheduler has requested the given bytes of each blob, which `reader` then reads from the page cache.
-    fn schedule_parts(&self, reader: &mut BlobReader, parts: impl Iterator<Item = (Blob, Range<u64>)>) {
+    fn schedule_parts(
+        &self,
+        reader: &mut BlobReader,
+        parts: impl Iterator<Item = (Blob, Range<u64>)>,
+        is_large: bool,
+    ) {
         reader.0.is_buffered = true;
-        self.scheduler.wait_for_ranges(locate_parts(&mut reader.0, parts));
+        self.scheduler.wait_for_ranges(locate_parts(&mut reader.0, parts), is_large);
     }
+}
+
+pub(super) fn is_large_read(runs: &[Run<Blob>]) -> bool {
+    runs.iter().map(Run::get_data_length).sum::<u64>() >= MIN_LARGE_READ_BYTES
 }
 
 /// Reads the runs of one request.
@@ -68,7 +77,7 @@ pub(super) struct RunReader<'a> {
 
 impl<'a> RunReader<'a> {
     pub fn for_runs(engine: &'a Engine, runs: &[Run<Blob>]) -> Self {
-        let is_large = runs.iter().map(Run::get_data_length).sum::<u64>() >= MIN_SAMPLED_READ_BYTES;
+        let is_large = is_large_read(runs);
         let (scheduler, parts) = (&engine.scheduler, runs.iter().filter_map(Run::get_data_part));
         let mode = if is_large || scheduler.is_seek_bound() {
             scheduler.get_read_mode()
@@ -80,7 +89,7 @@ impl<'a> RunReader<'a> {
             ReadMode::Immediate => reader.blobs.prefetch_parts(parts),
             // These seeks would count as one.
             ReadMode::Sampled => {}
-            ReadMode::Scheduled => engine.schedule_parts(&mut reader.blobs, parts),
+            ReadMode::Scheduled => engine.schedule_parts(&mut reader.blobs, parts, is_large),
         }
         reader
     }
@@ -126,7 +135,7 @@ impl<'a> RunReader<'a> {
                     reader.append_run(run, blob, buffer)
                 });
             } else if scheduler.get_read_mode() == ReadMode::Scheduled {
-                self.engine.schedule_parts(reader, iter::once(part));
+                self.engine.schedule_parts(reader, iter::once(part), true);
             } else if needs_seek {
                 reader.prefetch_parts(iter::once(part));
             }

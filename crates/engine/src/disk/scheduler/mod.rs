@@ -40,6 +40,10 @@ impl SegmentRange {
         (self.segment, self.offsets.start)
     }
 
+    fn get_size(&self) -> u64 {
+        self.offsets.end - self.offsets.start
+    }
+
     fn contains(&self, other: &Self) -> bool {
         self.segment == other.segment
             && self.offsets.start <= other.offsets.start
@@ -158,17 +162,17 @@ impl DiskScheduler {
     }
 
     /// Waits until the disk has been asked for each of `ranges` that is not cached.
-    pub fn wait_for_ranges(&self, ranges: Vec<(SegmentRange, bool)>) {
+    pub fn wait_for_ranges(&self, ranges: Vec<(SegmentRange, bool)>, is_large: bool) {
         let mut state = self.state.lock();
-        let request = state.queue.add_request(ranges, Instant::now());
+        let request = state.queue.add_request(ranges, is_large, Instant::now());
         self.notify_loader(&state);
         self.can_read.wait_while(&mut state, |state| state.is_waiting(request));
     }
 
     /// Like [`Self::wait_for_ranges`], without blocking. Returns `None` if there is nothing to wait for.
-    pub fn queue_ranges(&self, ranges: Vec<(SegmentRange, bool)>) -> Option<PendingRead> {
+    pub fn queue_ranges(&self, ranges: Vec<(SegmentRange, bool)>, is_large: bool) -> Option<PendingRead> {
         let mut state = self.state.lock();
-        let request = state.queue.add_request(ranges, Instant::now());
+        let request = state.queue.add_request(ranges, is_large, Instant::now());
         self.notify_loader(&state);
         let state = state.is_waiting(request).then(|| self.state.clone())?;
         Some(Box::pin(poll_fn(move |context| {

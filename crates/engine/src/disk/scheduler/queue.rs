@@ -35,6 +35,12 @@ pub(super) struct Load {
     estimated_duration: Duration,
 }
 
+#[derive(Clone, Copy)]
+struct WaitingRange {
+    end: u64,
+    allows_read_ahead: bool,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum WriteTurn {
     Idle,
@@ -45,8 +51,8 @@ enum WriteTurn {
 pub(super) struct ReadQueue {
     pub costs: ReadCosts,
     read_ahead: ReadAhead,
-    /// The end offset of each waiting range, by its start and its request's number.
-    waiting: BTreeMap<(Position, u64), u64>,
+    /// By the range's start and its request's number.
+    waiting: BTreeMap<(Position, u64), WaitingRange>,
     /// The arrival time of each waiting range of a request.
     arrivals: BTreeMap<(u64, Position), Instant>,
     request_count: u64,
@@ -79,41 +85,45 @@ impl ReadQueue {
         }
     }
 
-    /// Queues those of `ranges` that are not cached, and returns the number for [`Self::is_waiting`].
-    pub fn add_request(
-        &mut self,
-        ranges: impl IntoIterator<Item = (SegmentRange, bool)>,
-        now: Instant,
-    ) -> u64 {
+    /// Queues those of `ranges` that are not cached, and returns the number for [`Self::is_waiting`]. Only a large request starts read-ahead.
+    pub fn add_request(&mut self, ranges: Vec<(SegmentRange, bool)>, is_large: bool, now: Instant) -> u64 {
         self.request_count += 1;
         for (range, is_cached) in ranges {
             let window = self.read_ahead.find_window(&range);
             let window_range = self.read_ahead.locate_window(window);
             let is_running = self.running.iter().any(|load| load.range.contains(&range));
             if !is_cached && !is_running {
-                let is_pending = self.waiting.contains_key(&(window_range.get_start(), NO_REQUEST))
+                let is_pending = self.is_stream_waiting(window)
                     || self.running.iter().any(|load| load.range.contains(&window_range));
                 // The rest of a range that crosses the window's end was not loaded with it.
                 if !is_pending && window_range.contains(&range) {
-                    self.read_ahead.record_eviction(window, &self.costs);
+                    self.read_ahead.record_eviction(window);
                 }
-                self.insert_range(&range, self.request_count);
+                self.insert_range(&range, self.request_count, is_large);
                 self.arrivals.insert((self.request_count, range.get_start()), now);
             }
-            if self.read_ahead.record_read(&range, is_cached, &self.costs)
+            if is_large
+                && self.read_ahead.record_read(&range, is_cached, &self.costs, now)
                 && self.arrivals.len() < DEEP_QUEUE_LENGTH
             {
-                for window in self.read_ahead.plan_stream(window, &self.costs) {
-                    self.insert_range(&self.read_ahead.locate_window(window), NO_REQUEST);
+                for window in self.read_ahead.plan_stream(window, &self.costs, now) {
+                    self.insert_range(&self.read_ahead.locate_window(window), NO_REQUEST, true);
                 }
             }
         }
         self.request_count
     }
 
-    fn insert_range(&mut self, range: &SegmentRange, request: u64) {
-        let end = self.waiting.entry((range.get_start(), request)).or_default();
-        *end = range.offsets.end.max(*end);
+    fn is_stream_waiting(&self, window: u64) -> bool {
+        self.waiting.contains_key(&(self.read_ahead.locate_window(window).get_start(), NO_REQUEST))
+    }
+
+    fn insert_range(&mut self, range: &SegmentRange, request: u64, allows_read_ahead: bool) {
+        let waiting = self
+            .waiting
+            .entry((range.get_start(), request))
+            .or_insert(WaitingRange { end: 0, allows_read_ahead });
+        waiting.end = waiting.end.max(range.offsets.end);
     }
 
     /// Returns whether a range of `request` has yet to be submitted to the disk.
@@ -131,8 +141,7 @@ impl ReadQueue {
             WriteTurn::Requested => self.slice_duration < SLICE_DURATION,
             WriteTurn::Running(start_time) => now >= start_time + TURN_TIMEOUT,
         };
-        let running_bytes: u64 =
-            self.running.iter().map(|load| load.range.offsets.end - load.range.offsets.start).sum();
+        let running_bytes: u64 = self.running.iter().map(|load| load.range.get_size()).sum();
         has_turn
             && (running_bytes < MAX_RUNNING_BYTES || self.running.len() < 2)
             && self.running.iter().map(|load| load.estimated_duration).sum::<Duration>() < SLICE_DURATION
@@ -151,9 +160,20 @@ impl ReadQueue {
             (self.cursor, self.sweep_duration) = (start, Duration::ZERO);
         }
         let is_congested = oldest.is_some_and(|(_, age)| age >= CONGESTION_AGE);
-        let (&((segment, start), _), &end) =
+        let (&((segment, start), _), &WaitingRange { end, allows_read_ahead }) =
             self.waiting.range((self.cursor, 0)..).next().or(self.waiting.first_key_value())?;
-        let load = self.extend_load(SegmentRange { segment, offsets: start..end }, is_congested);
+        let range = SegmentRange { segment, offsets: start..end };
+        let window = self.read_ahead.find_window(&range);
+        let loads_window = self.is_stream_waiting(window)
+            || allows_read_ahead
+                && (self.read_ahead.is_profitable(window, &self.costs)
+                    || !is_congested && self.read_ahead.predicts_profit(window, &self.costs, now));
+        let load = self.extend_load(range, loads_window);
+        if loads_window {
+            self.read_ahead.record_load(window);
+        } else if allows_read_ahead {
+            self.read_ahead.record_partial_load(window, load.range.get_size(), &self.costs);
+        }
         self.slice_duration += load.estimated_duration;
         self.sweep_duration += load.estimated_duration;
         self.running.push_back(load.clone());
@@ -161,19 +181,15 @@ impl ReadQueue {
     }
 
     /// Extends `range` to its window, or else over the waiting ranges that no seek separates from it.
-    fn extend_load(&mut self, mut range: SegmentRange, is_congested: bool) -> Load {
+    fn extend_load(&mut self, mut range: SegmentRange, loads_window: bool) -> Load {
         let (window, seek_bytes) = (self.read_ahead.find_window(&range), self.costs.get_seek_bytes());
         let window_range = self.read_ahead.locate_window(window);
         let window_end = window_range.offsets.end.max(range.offsets.start + 1);
-        if self.waiting.contains_key(&(window_range.get_start(), NO_REQUEST))
-            || self.read_ahead.is_profitable(window, &self.costs)
-            || (!is_congested && self.read_ahead.predicts_profit(window, &self.costs))
-        {
+        if loads_window {
             range.offsets = window_range.offsets.start..range.offsets.end.max(window_end);
-            self.read_ahead.record_load(window);
         }
         let mut required_end = range.offsets.start;
-        for (&((_, start), request), &end) in
+        for (&((_, start), request), &WaitingRange { end, .. }) in
             self.waiting.range((range.get_start(), 0)..((range.segment, window_end), 0))
         {
             if start > range.offsets.end + seek_bytes {
@@ -186,8 +202,7 @@ impl ReadQueue {
             && (range.offsets.start.saturating_sub(seek_bytes)..range.offsets.end).contains(&self.head.1);
         self.head = (range.segment, range.offsets.end);
         self.cursor = (range.segment, range.offsets.end.min(window_end));
-        let estimated_duration =
-            self.costs.estimate_duration(range.offsets.end - range.offsets.start, !is_continuation);
+        let estimated_duration = self.costs.estimate_duration(range.get_size(), !is_continuation);
         Load { range, required_end, needs_seek: !is_continuation, estimated_duration }
     }
 
@@ -195,7 +210,8 @@ impl ReadQueue {
     pub fn release_requests(&mut self, load: &Load) {
         let SegmentRange { segment, offsets } = &load.range;
         let starts = ((*segment, offsets.start), 0)..((*segment, offsets.end), 0);
-        for ((start, request), _) in self.waiting.extract_if(starts, |_, end| *end <= offsets.end) {
+        for ((start, request), _) in self.waiting.extract_if(starts, |_, waiting| waiting.end <= offsets.end)
+        {
             self.arrivals.remove(&(request, start));
         }
     }

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 
@@ -21,6 +22,8 @@ const MAX_BALANCE: i64 = 6 * WINDOW_BYTES as i64;
 /// A stream is read in runs whose transfer takes this many times as long as their seek.
 const RUN_TO_SEEK_RATIO: u64 = 8;
 const MAX_RUN_WINDOW_COUNT: u64 = 8;
+/// A window whose last read is older belongs to a stream that has ended.
+const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Window {
@@ -28,6 +31,11 @@ struct Window {
     read_units: u128,
     /// What its reads would have cost one by one.
     separate_cost: u64,
+    /// The part of that which the disk has spent, and which a load can no longer save.
+    spent_cost: u64,
+    last_read_time: Option<Instant>,
+    /// The balance includes the cost of its load.
+    is_charged: bool,
     /// Its load is queued, running or complete.
     is_loaded: bool,
 }
@@ -74,31 +82,47 @@ impl ReadAhead {
                 self.eviction_order.pop_front().map(|oldest| self.windows.remove(&oldest));
             }
             self.eviction_order.push_back(number);
+        }
+        if !std::mem::replace(&mut self.windows.entry(number).or_default().is_charged, true) {
             self.add_balance(-(compute_window_cost(costs) as i64));
         }
         self.windows.entry(number).or_default()
     }
 
     pub fn record_load(&mut self, number: u64) {
-        self.windows.entry(number).and_modify(|window| window.is_loaded = true);
+        if let Some(window) = self.windows.get_mut(&number).filter(|window| !window.is_loaded) {
+            window.is_loaded = true;
+            let charge = window.spent_cost;
+            self.add_balance(-(charge as i64));
+        }
+    }
+
+    /// Notes that the disk reads `size` bytes of the window `number` by themselves.
+    pub fn record_partial_load(&mut self, number: u64, size: u64, costs: &ReadCosts) {
+        self.windows.entry(number).and_modify(|window| window.spent_cost += costs.get_seek_bytes() + size);
     }
 
     /// Notes that the page cache lacks a part of the window `number`, whose load is neither queued nor running.
-    pub fn record_eviction(&mut self, number: u64, costs: &ReadCosts) {
+    pub fn record_eviction(&mut self, number: u64) {
         if let Some(window) = self.windows.get_mut(&number).filter(|window| window.is_loaded) {
             *window = Window::default();
-            self.add_balance(-(compute_window_cost(costs) as i64));
         }
     }
 
     /// Counts a read of `range`. Returns `false` if it says nothing about read-ahead.
-    pub fn record_read(&mut self, range: &SegmentRange, is_cached: bool, costs: &ReadCosts) -> bool {
+    pub fn record_read(
+        &mut self,
+        range: &SegmentRange,
+        is_cached: bool,
+        costs: &ReadCosts,
+        now: Instant,
+    ) -> bool {
         let number = self.find_window(range);
         // A write has left it in the page cache.
         if is_cached && !self.windows.get(&number).is_some_and(|window| window.is_loaded) {
             return false;
         }
-        let size = range.offsets.end - range.offsets.start;
+        let size = range.get_size();
         let unit = 1 << ((range.offsets.start + size / 2) % WINDOW_BYTES / UNIT_BYTES);
         let window = self.get_or_insert_window(number, costs);
         if window.read_units & unit != 0 {
@@ -107,12 +131,16 @@ impl ReadAhead {
         let cost = costs.get_seek_bytes() + size.min(WINDOW_BYTES);
         window.read_units |= unit;
         window.separate_cost += cost;
+        window.last_read_time = Some(now);
         self.add_balance(cost as i64);
         true
     }
 
     /// Returns the windows after `number` that should be loaded before their first read.
-    pub fn plan_stream(&mut self, number: u64, costs: &ReadCosts) -> Range<u64> {
+    pub fn plan_stream(&mut self, number: u64, costs: &ReadCosts, now: Instant) -> Range<u64> {
+        if !self.continues_stream(number, costs, now) {
+            return 0..0;
+        }
         let run_length =
             (RUN_TO_SEEK_RATIO * costs.get_seek_bytes()).div_ceil(WINDOW_BYTES).min(MAX_RUN_WINDOW_COUNT);
         let preceding = (1..=2 * run_length).map_while(|distance| number.checked_sub(distance));
@@ -130,14 +158,23 @@ impl ReadAhead {
         numbers
     }
 
-    /// Returns whether the reads of the window `number` so far would have paid for its load.
+    /// Returns whether the reads of the window `number` so far pay for its load. Those that the disk has served count half, since
+    /// random reads return to a window too.
     pub fn is_profitable(&self, number: u64, costs: &ReadCosts) -> bool {
-        self.windows.get(&number).is_some_and(|window| window.separate_cost >= compute_window_cost(costs))
+        self.windows.get(&number).is_some_and(|window| {
+            window.separate_cost.saturating_sub(window.spent_cost / 2) >= compute_window_cost(costs)
+        })
     }
 
     /// Returns whether the reads of other windows suggest that the window `number` will be profitable.
-    pub fn predicts_profit(&self, number: u64, costs: &ReadCosts) -> bool {
-        self.balance > 0 || self.is_profitable(number.wrapping_sub(1), costs)
+    pub fn predicts_profit(&self, number: u64, costs: &ReadCosts, now: Instant) -> bool {
+        self.balance > 0 || self.continues_stream(number, costs, now)
+    }
+
+    fn continues_stream(&self, number: u64, costs: &ReadCosts, now: Instant) -> bool {
+        let previous = number.wrapping_sub(1);
+        let last_read_time = self.windows.get(&previous).and_then(|window| window.last_read_time);
+        last_read_time.is_some_and(|time| now < time + STREAM_TIMEOUT) && self.is_profitable(previous, costs)
     }
 }
 

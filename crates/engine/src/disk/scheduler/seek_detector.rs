@@ -120,6 +120,19 @@ mod tests {
     }
 
     #[test]
+    fn a_disk_with_slow_flushes_needs_only_a_short_sample() {
+        for (has_slow_flushes, expected) in [(true, ReadMode::Scheduled), (false, ReadMode::Sampled)] {
+            let (mut detector, mut now) = (SeekDetector::default(), Instant::now());
+            for _ in 0..SLOW_READS_PER_SHORT_SAMPLE {
+                assert!(detector.try_start_read(now));
+                now += 2 * MIN_SEEK_DURATION;
+                detector.finish_read(has_slow_flushes, now);
+            }
+            assert_eq!(detector.get_mode(now), expected);
+        }
+    }
+
+    #[test]
     fn a_flash_disk_leaves_the_scheduler_after_a_slow_period() {
         let (mut detector, mut now) = (SeekDetector::default(), Instant::now());
         assert_eq!(run_sample(&mut detector, &mut now, |_| 7), ReadMode::Scheduled);

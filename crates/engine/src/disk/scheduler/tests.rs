@@ -89,7 +89,7 @@ impl ModelDisk {
                 let range = create_range(*address, size);
                 let is_cached = list_pages(&range).all(|page| self.get_load_time(page).is_some());
                 running.push((
-                    self.queue.add_request([(range.clone(), is_cached)], self.now),
+                    self.queue.add_request(vec![(range.clone(), is_cached)], size >= PAGE_BYTES, self.now),
                     range,
                     self.now,
                 ));
@@ -163,6 +163,25 @@ fn read_ahead_ends_soon_after_a_stream_and_a_hot_block_does_not_sustain_it() {
 }
 
 #[test]
+fn random_reads_of_a_file_that_was_streamed_before_are_not_read_ahead() {
+    // A page is the model's smallest load.
+    for (size, count, max_bytes) in
+        [(4096, 1000, 1000 * PAGE_BYTES), (FRAGMENT_BYTES, 100, 100 * FRAGMENT_BYTES + 12 * WINDOW_BYTES)]
+    {
+        let (mut disk, mut addresses) = (ModelDisk::new(), list_data_fragments(4000));
+        disk.run_reads(&addresses, FRAGMENT_BYTES, 8);
+        (disk.cache, disk.loaded_bytes) = Default::default();
+        disk.now += Duration::from_secs(10);
+        addresses.shuffle(&mut StdRng::seed_from_u64(1));
+        // These reads find out that the windows have left the page cache.
+        disk.run_reads(&addresses[2000..], 4096, 8);
+        (disk.cache, disk.loaded_bytes) = Default::default();
+        disk.run_reads(&addresses[..count], size, 8);
+        assert!(disk.loaded_bytes <= max_bytes, "size={size} loaded_bytes={}", disk.loaded_bytes);
+    }
+}
+
+#[test]
 fn windows_are_loaded_for_later_passes_only_if_the_page_cache_keeps_them() {
     // One reader of a file that many have written passes through the log once for each writer.
     let addresses: Vec<_> =
@@ -178,7 +197,7 @@ fn windows_are_loaded_for_later_passes_only_if_the_page_cache_keeps_them() {
 fn waiting_reads_are_sorted_and_merged_across_gaps_that_cost_less_than_a_seek() {
     let (mut queue, now) = (ReadQueue::new(SEGMENT_BYTES), Instant::now());
     for address in [9 * SEGMENT_BYTES, 3 * SEGMENT_BYTES + (1 << 20), 5 * SEGMENT_BYTES, 3 * SEGMENT_BYTES] {
-        queue.add_request([(create_range(address, 4096), false)], now);
+        queue.add_request(vec![(create_range(address, 4096), false)], false, now);
     }
     let start_load =
         || queue.start_load(now).inspect(|load| queue.release_requests(load)).map(|load| load.range);
@@ -203,7 +222,7 @@ fn reads_and_the_log_alternate_in_slices() {
     let mut disk = ModelDisk::new();
     let ranges =
         list_random_addresses(200, PAGE_BYTES).into_iter().map(|address| create_range(address, PAGE_BYTES));
-    disk.queue.add_request(ranges.map(|range| (range, false)), disk.now);
+    disk.queue.add_request(ranges.map(|range| (range, false)).collect(), false, disk.now);
     for _ in 0..5 {
         let start_time = disk.now;
         disk.queue.request_write_turn();

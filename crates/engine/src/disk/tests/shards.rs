@@ -250,3 +250,26 @@ fn a_fragment_stays_readable_while_it_is_replaced_checkpointed_and_compacted() {
         writer.unwrap();
     });
 }
+
+#[test]
+fn a_scheduled_read_needs_no_thread_and_sees_a_deletion_during_its_wait() {
+    let store = open_without_maintenance(&Arc::default()).unwrap();
+    apply_change(&store, REPLICA, build_creation()).unwrap();
+    for number in 0..2 {
+        apply_change(&store, REPLICA, build_put(number, 40_000, FragmentWriter::Sync)).unwrap();
+    }
+    let schedule_read = |number| store.schedule_fragment_read(REPLICA, create_key(number), WHOLE_FRAGMENT);
+    assert!(schedule_read(0).is_none());
+    store.engine.scheduler.force_scheduling();
+    let mut pending = vec![schedule_read(0).unwrap()];
+    // The first one's load may cover it.
+    pending.extend(schedule_read(1));
+    apply_change(&store, REPLICA, build_deletion([1])).unwrap();
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    for mut read in pending {
+        wait_until("the read has its turn", || read.as_mut().poll(&mut context).is_ready());
+    }
+    let read_fragment = |number| store.read_fragment(REPLICA, create_key(number), WHOLE_FRAGMENT);
+    assert!(read_fragment(0).unwrap().data == create_payload(0, 40_000).data);
+    assert!(matches!(read_fragment(1), Err(StoreError::MissingFragment)));
+}
