@@ -43,6 +43,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [CPU time and latency of the default write path](data-path.md)
 - [When a file gets groups, and how coded data fills a pool](coding-groups.md)
 - [Small records](small-records.md)
+- [Scheduling a hard disk's reads](disk-scheduler.md)
 - [Small records on hard disks](hard-disk-reads.md)
 - [Reading fragments from hard disks](shard-reads.md)
 - [A journal on flash](flash.md)

@@ -1,5 +1,7 @@
 # Small records on hard disks
 
+[disk-scheduler.md](disk-scheduler.md) has replaced the windows described here. The bands remain.
+
 **Conclusion.** Read-ahead now covers inline records, and copies and the scrub follow the log. A restart read of 47 KB records went from 3% of the
 disk's rate to 44 to 59%, and a drain's source is 79 to 86% efficient. **A whole drain reaches only 32 to 48%**, against a goal of 70%.
 

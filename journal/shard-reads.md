@@ -2,7 +2,7 @@
 
 **Conclusion.** A disk that is bound by seeks reads 4 MiB of a shard at a time into the page cache, while that spares reads. A cold restart is
 then about as fast as with two copies. Random reads of 1 MiB remain at about 55%, because each needs four disks.
-[hard-disk-reads.md](hard-disk-reads.md) has the current rule and figures.
+[disk-scheduler.md](disk-scheduler.md) has the current rule and figures.
 
 **Problem.** A fragment of 256 KiB cost two seeks: the probe of the page cache loads the block checksums, and the direct read then starts in the
 same page. Coded files were read at 40% of the rate of 5b332e5, and drained at a third.

@@ -8,6 +8,8 @@ const SAMPLE_WEIGHT: f64 = 1.0 / 32.0;
 const MAX_SAMPLE_SECONDS: f64 = 0.1;
 const SEEK_SECONDS_RANGE: RangeInclusive<f64> = 0.001..=0.02;
 const BYTES_PER_SECOND_RANGE: RangeInclusive<f64> = 25e6..=2e9;
+/// A disk that reorders can deliver a load's first byte last, which makes its seeks seem longer and its transfers shorter.
+const MAX_SEEK_BYTES: u64 = 2 << 20;
 /// A shorter transfer is mostly hidden in its seek.
 const MIN_TRANSFER_SAMPLE_BYTES: u64 = 1 << 20;
 
@@ -35,7 +37,7 @@ impl ReadCosts {
 
     /// Returns the bytes that the disk transfers in the time of one seek.
     pub fn get_seek_bytes(&self) -> u64 {
-        (self.get_seek_seconds() * self.get_rate()) as u64
+        ((self.get_seek_seconds() * self.get_rate()) as u64).min(MAX_SEEK_BYTES)
     }
 
     pub fn estimate_duration(&self, size: u64, needs_seek: bool) -> Duration {
