@@ -2,7 +2,7 @@
 
 **Conclusion.** One scheduler for each disk sorts, merges and reads ahead in the log's order, and alternates with the log. A restart after the
 drain went from 150 to about 700 MiB/s. **Its slowest read is 2.3 to 2.7 s, against a goal of 2.5,** a job that overwrites beside a drain keeps
-58% of the disks' rate instead of 80%, and random reads of 1 MiB from a small file are slower than before.
+58% of the disks' rate instead of 80%, and some random reads from a small file are slower than before.
 [disk-scheduler.md](../docs/internals/disk-scheduler.md) has the rules. It replaces the windows of [hard-disk-reads.md](hard-disk-reads.md).
 
 **Problem.** Read-ahead took 4 MiB of a shard, but only the part that was contiguous in the log, and nothing was sorted. A restart took 30,000
@@ -48,9 +48,9 @@ A restart reads the parity too, since passing it costs less than a seek. So six 
 | Before | 241 / 352 | 325 / 1,764 | 154 / 293 |
 | First version | 145 / 165 | 388 / 403 | 90 / 80 |
 | With those three corrected | 270 / 334 | 681 / 1,525 | 130 / 98 |
+| A seek counts as at most 2 MiB (reordering only) | 329 | 1,153 | 205 |
 
-The last column is open. Its 20 ms for each fragment suggest that windows are still loaded. A seek now counts as at most 2 MiB, since a disk that
-reorders may inflate that estimate; the effect was not measured.
+The last two columns are open: on the reordering model, both are about a third below their earlier rates.
 
 ## Overwrites beside a drain
 
