@@ -70,3 +70,18 @@ Eight planted bugs each made it fail: no flush of the journal; no flush of the s
 overwriting records that are not destaged; replaying records before the checkpoint; a destage without the flush of new names; and a replay without a flush. The first two stay in the tests.
 
 The harness with `--disk-images --flash-mib 8` found no violation in two runs of 130 and 50 s, with lost, rolled-back, stalled and failed flash, and power losses.
+
+## Independent test
+
+An independent tester (a model) ran servers on ext4 and XFS over modelled disks with a volatile write cache, and found three bugs.
+
+| Trigger | Result | Fix |
+|---|---|---|
+| The disk returns to an older copy from the same start, and the journal has wrapped since | The replay wrote records behind a gap. Their headers proved that the gap was flushed, so the intact copy was "corrupt" for good. | Each record has the last destaged batch. A disk that lacks it gets no record. |
+| The same, with no gap | The disk reached the current counter, with relocations to copy segments that it lacked. Checksums caught them, and the other copies repaired them. | The same |
+| The flash directory is emptied while the server runs | Writes were confirmed from the unlinked journal without end. After a later power loss the targets did not open. | Each flush to flash checks that the files still have their names. |
+
+A copy of the disk from after the journal's last known destage still gets the records. If compaction ran in that second, its copies are missing, which checksums detect
+like any corruption. Verifying them in the replay was rejected: compaction copies corrupt blocks as corrupt, so that would drop confirmed batches.
+
+With the flash of all copies lost at once, a write from 0.6 s before the power loss gave `EIO` and `DATA_DAMAGED`, and one from just before it was lost without notice.
