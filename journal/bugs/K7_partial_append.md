@@ -26,6 +26,10 @@ The leader's copy had been rejected on paper, because it needs a metadata majori
 **Cost.** `stat` and a read at the end of the file wait for a running append across a unit's end, and the first one after a dead appender takes 1 s. They wait longer while the leader cannot copy.
 An `archive` that meets such a record fails once, as it does beside any write.
 
+**A regression, fixed.** An independent tester (a model) corrupted both copies of a dead appender's overflow. Each size query then failed, and so did each lookup: the file could not be opened, truncated or removed,
+which 0.4.0 allowed. That loss now counts like a lost object, so `stat` is inexact and only reads after the copied part fail. The test is `a_file_with_a_corrupt_overflow_can_be_opened_read_and_truncated`.
+Such a file is not sealed until it is truncated: the leader cancels its seal about every 6 s.
+
 ## Open: a write past the record
 
 A write or an extension past the record raises the size over the uncopied part, which then reads as a hole. If the appender dies, the hole stays.

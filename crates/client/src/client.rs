@@ -221,7 +221,7 @@ impl Client {
         self.context.run_until_cancelled(call, cancellation).await
     }
 
-    /// Adds what the objects of a file with writers know. The result is exact unless one of them is lost.
+    /// Adds what the objects of a file with writers know. The result is exact unless the file's end is lost.
     pub(crate) async fn complete_attributes(&self, attributes: Attributes) -> Result<Attributes> {
         if attributes.is_exact || attributes.kind != FileKind::Regular {
             return Ok(attributes);
@@ -232,7 +232,7 @@ impl Client {
             OpenFile::fetch_for_query(&self.context, file).await?.complete_attributes(attributes).await
         };
         match Box::pin(self.context.get_exact_attributes(file, query)).await {
-            Err(Error::Metadata(stripefs_protocol::metadata::MetadataError::ObjectLost { .. })) => {
+            Err(error) if error.is_file_end_lost() => {
                 let estimate = async {
                     OpenFile::fetch_for_query(&self.context, file).await?.estimate_attributes(stored).await
                 };

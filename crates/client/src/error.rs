@@ -70,6 +70,16 @@ impl Error {
         matches!(self, Self::Unreachable { .. } | Self::Cancelled)
     }
 
+    /// Returns whether a size query has failed because an object, or the uncopied overflow of an append, is lost.
+    #[doc(hidden)]
+    pub fn is_file_end_lost(&self) -> bool {
+        matches!(
+            self,
+            Self::Metadata(MetadataError::ObjectLost { .. })
+                | Self::Storage { error: StorageError::DataLost(_), .. }
+        )
+    }
+
     /// Returns the value that a mount reports for this error.
     pub fn get_errno(&self) -> i32 {
         match self {

@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use stripefs_layout::FileId;
-use stripefs_protocol::metadata::{FileError, FileFilter, FindFiles, FoundEntry, MetadataError};
+use stripefs_protocol::metadata::{FileError, FileFilter, FindFiles, FoundEntry};
 
 use crate::namespace::MAX_CONCURRENT_STAT_COUNT;
 use crate::{Client, Error, Result};
@@ -25,9 +25,7 @@ impl Client {
     async fn match_unsealed_file(&self, file: FileId, filter: &FileFilter) -> Result<bool> {
         let result = match self.get_attributes(file).await {
             // As in a lookup, the stored values remain.
-            Err(Error::Metadata(MetadataError::ObjectLost { .. })) => {
-                self.context.get_stored_attributes(file).await
-            }
+            Err(error) if error.is_file_end_lost() => self.context.get_stored_attributes(file).await,
             result => result,
         };
         match result {

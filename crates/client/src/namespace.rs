@@ -14,14 +14,14 @@ pub(crate) const MAX_CONCURRENT_STAT_COUNT: usize = 32;
 const DIRECTORY_PAGE_ENTRY_COUNT: u32 = 1024;
 
 impl Client {
-    /// Returns the attributes of the entry `name`, which may be `.` or `..`. They are exact, unless the file
-    /// has lost an object: its name must still resolve, so that it can be deleted.
+    /// Returns the attributes of the entry `name`, which may be `.` or `..`. They are exact, unless the file's
+    /// end is lost: its name must still resolve, so that it can be deleted.
     pub async fn look_up_name(&self, user: &User, parent: FileId, name: &[u8]) -> Result<Attributes> {
         self.trace_file_call("look_up_name", parent, async {
             loop {
                 let stored = self.look_up_inexact(user, parent, name).await?;
                 match self.complete_attributes(stored.clone()).await {
-                    Err(Error::Metadata(MetadataError::ObjectLost { .. })) => return Ok(stored),
+                    Err(error) if error.is_file_end_lost() => return Ok(stored),
                     // The entry was removed or replaced between the two steps.
                     Err(Error::File(FileError::StaleHandle)) => {}
                     result => return result,

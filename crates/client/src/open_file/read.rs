@@ -6,14 +6,13 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use stripefs_coding::ByteChain;
 use stripefs_layout::{ObjectId, Piece};
-use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::storage::{Read, ReadResponse};
 use stripefs_rpc::Lane;
 
 use super::coded_read::ReferenceFailures;
 use super::view::LayoutView;
 use super::{MAX_CONCURRENT_PIECE_COUNT, OpenFile};
-use crate::{Error, Result};
+use crate::Result;
 
 /// A [`ReadResponse`] with the bytes of its references.
 pub(super) struct ObjectData {
@@ -149,8 +148,8 @@ impl OpenFile {
             let snapshot = tokio::select! {
                 biased;
                 snapshot = self.query_whole_records() => match snapshot {
-                    Err(Error::Metadata(MetadataError::ObjectLost { .. }))
-                        if Box::pin(self.query_lower_bounds()).await?.size >= range.end => return Ok(None),
+                    Err(error) if error.is_file_end_lost()
+                        && Box::pin(self.query_lower_bounds()).await?.size >= range.end => return Ok(None),
                     snapshot => snapshot?,
                 },
                 // A snapshot of the next generation would only shorten the time in which the read can be repeated.

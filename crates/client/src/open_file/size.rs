@@ -72,7 +72,7 @@ impl OpenFile {
         }
     }
 
-    /// Like [`Self::complete_attributes`] for a file with a lost object. The result stays inexact.
+    /// Like [`Self::complete_attributes`] for a file whose end is lost. The result stays inexact.
     pub(crate) async fn estimate_attributes(self: &Arc<Self>, attributes: Attributes) -> Result<Attributes> {
         let snapshot = self.query_lower_bounds().await?;
         let LayoutView { layout, objects, .. } = &*snapshot.view;
@@ -82,7 +82,8 @@ impl OpenFile {
         // A program that reads exactly `size` bytes must get an error, instead of a copy that may be short.
         let hides_loss = lost_stripes.peek().is_some()
             && lost_stripes.all(|stripe| stripe.find_owned_range(0..snapshot.size).is_none());
-        let size = snapshot.size + u64::from(hides_loss);
+        let record_end = snapshot.find_uncopied_overflow().map_or(0, |(_, range)| range.end);
+        let size = record_end.max(snapshot.size + u64::from(hides_loss));
         let attributes = snapshot.complete_attributes(attributes);
         // `tar --sparse` would take the lost bytes for a hole, and succeed.
         let stored_bytes = attributes.stored_bytes.max(size);

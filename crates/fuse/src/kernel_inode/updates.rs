@@ -10,7 +10,6 @@ use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
 use rustix::fs::Statx;
 use stripefs_client::{Attributes, Error, FileId, PageCache, PageLeaseLevel, PageRecall};
-use stripefs_protocol::metadata::MetadataError;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout, timeout_at};
 
@@ -94,8 +93,7 @@ impl KernelInode {
     async fn query_size(&self) -> Result<()> {
         let lease = self.lease.get().ok_or(Errno::EBADF)?;
         if let Err(error) = lease.acquire(PageLeaseLevel::Size).await {
-            let is_object_lost = matches!(error, Error::Metadata(MetadataError::ObjectLost { .. }));
-            if is_object_lost && self.state.lock().record_lost_object(Instant::now()) {
+            if error.is_file_end_lost() && self.state.lock().record_lost_object(Instant::now()) {
                 sleep(RETRY_INTERVAL).await;
                 return Ok(());
             }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stripefs_client::*;
+use stripefs_engine::Store;
 use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
 use tokio::time::{sleep, timeout};
 
@@ -299,6 +300,30 @@ async fn a_reader_sees_a_stalled_append_wholly() {
         let expected = [(1, 1), (2, UNIT - 1), (3, 1), (2, UNIT - 1), (0, UNIT), (2, UNIT + 6)];
         assert_eq!(read_runs(&reader).await, expected);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_with_a_corrupt_overflow_can_be_opened_read_and_truncated() {
+    let cluster = Cluster::start().await;
+    start_stalled_append(&cluster).await.set_interceptor(|_| Fault::Refuse);
+    sleep_seconds(1).await;
+    for disk in &cluster.disks {
+        for stored in disk.list_replicas(None, 16).unwrap().iter().filter(|stored| stored.stored_bytes > 0) {
+            disk.corrupt_range(stored.replica, UNIT..UNIT + 1);
+        }
+    }
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let attributes = client.stat_path(ROOT, "/file").await.unwrap();
+    assert_eq!((attributes.size, attributes.is_exact), (1 + STALLED_LENGTH, false));
+    let file = open_striped(&client, 1).await;
+    let data = file.read_at(0, UNIT as usize).await.unwrap();
+    assert_eq!(list_runs(&data), [(1, 1), (2, UNIT - 1)]);
+    for offset in [UNIT, STALLED_LENGTH] {
+        assert_eq!(file.read_at(offset, 1).await.unwrap_err().get_errno(), libc::EIO, "offset={offset}");
+    }
+    file.set_size(1).await.unwrap();
+    assert_eq!(file.append_data(create_data(3, 5)).await, Ok(1));
+    assert_eq!(read_runs(&file).await, [(1, 1), (3, 5)]);
 }
 
 #[tokio::test(start_paused = true)]
