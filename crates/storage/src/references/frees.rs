@@ -142,6 +142,10 @@ fn add_fragments<'a>(
     for (reference, part) in dead_parts {
         for (key, placement) in reference.list_fragments(object) {
             let Some(route) = routes.get(&placement.shard) else { continue };
+            // A disk that a restore of the metadata lacked may refer to it, and a recode frees it without any write.
+            if key.stamp.get_branch() < route.fence.get_branch() {
+                continue;
+            }
             for &location in route.sources.iter().chain([&route.location]) {
                 let part = DeadPart { key, range: part.clone(), codeword_length: reference.length };
                 keys.entry(location.replica).or_insert((location, Vec::new())).1.push(part);
@@ -169,9 +173,9 @@ async fn send_frees(node: &Node, keys: KeysByLocation) {
 #[cfg(test)]
 mod tests {
     use stripefs_engine::{Change, MemoryStore};
-    use stripefs_layout::Sequence;
+    use stripefs_layout::{Generation, Geometry, Sequence, ShardId, TargetId};
     use stripefs_protocol::VersionSet;
-    use stripefs_protocol::coding::{Content, ReferenceSlice};
+    use stripefs_protocol::coding::{Content, FragmentPlacement, ReferenceSlice, ShardRoute};
     use stripefs_protocol::history::Extent;
     use stripefs_replication::Record;
 
@@ -212,5 +216,42 @@ mod tests {
         assert_eq!(count_dead_codewords(0..100, true, 1000..1099), 0);
         assert_eq!(count_dead_codewords(40..60, true, 1040..1060), 1);
         assert_eq!(count_dead_codewords(40..60, false, 1040..1060), 0);
+    }
+
+    #[test]
+    fn a_fragment_of_an_earlier_branch_is_not_freed() {
+        let count_frees = |stamp, fence| {
+            let (shard, address) = (ShardId(1), ([127, 0, 0, 1], 1).into());
+            let route = ShardRoute {
+                shard,
+                location: ReplicaLocation { replica: REPLICA, target: TargetId(0), address },
+                sources: Vec::new(),
+                fence,
+                is_avoided: false,
+                has_avoided_source: false,
+                is_lost: false,
+            };
+            let group = CodingGroup {
+                geometry: Geometry { data_count: 2, parity_count: 1 },
+                shards: vec![route],
+                min_fragment_length: 1,
+                is_frozen: false,
+                spans_pools: false,
+            };
+            let reference = Reference {
+                codeword: CodewordId([1; 16]),
+                is_shared: false,
+                data_count: 2,
+                length: 100,
+                fragments: vec![FragmentPlacement { shard, stamp, checksum: 0 }],
+            };
+            let mut keys = KeysByLocation::new();
+            add_fragments(&mut keys, ObjectId(1), &[group], [(&reference, 0..100)]);
+            keys.len()
+        };
+        let (stamp, branch_start) = (Generation(5), Generation(5).get_next_branch_start());
+        assert_eq!(count_frees(stamp, stamp.get_next()), 1);
+        assert_eq!(count_frees(stamp, branch_start), 0);
+        assert_eq!(count_frees(branch_start, branch_start.get_next()), 1);
     }
 }

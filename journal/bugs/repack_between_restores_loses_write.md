@@ -1,0 +1,21 @@
+# A repack between two restores loses a write
+
+**Found by.** An independent tester (a model), by reading, and then on real processes.
+
+**Symptom.** A restore lacks both servers with an object's last write, and continues a stale replica. No program uses the file. A repeated restore with all servers
+lists it as `outdated`, and it lacks that write. If no cluster has run in between, the file is `rebuilt` and whole. 0.4.0 loses the write too.
+
+**Cause.** The lost servers leave too few failure domains, so the first restore's cluster repacks the file. The returned replicas refer to the old codewords, which that repack deletes.
+
+**Partial fix.** Sweeps kept the fragments of earlier branches, but the frees after each rewritten range did not. Now they do
+(`a_fragment_of_an_earlier_branch_is_not_freed`). That covers a group which has lost more shards than it has parities, since its unreadable codewords keep it in the layout.
+
+**Open.** If every codeword is readable, the recode ends and drops the group with all its fragments. These alternatives were compared on paper, and none was built:
+
+| Alternative | Cost |
+|---|---|
+| Repack no doubtful file until it is written | It stays without redundancy, and blocks `wait` and drains, although the restore may never be repeated. |
+| Keep the emptied group until the file is written or deleted | It needs a group state that repairs, drains and `status` ignore. |
+| Let the repeated restore take a deleted range from the branch | It needs proof that both histories had the same bytes there. |
+
+**Test.** The expected failure `repack_between_restores_loses_write`.
