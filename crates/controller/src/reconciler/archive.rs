@@ -160,13 +160,16 @@ impl Reconciler {
                     }));
                     step.changes.extend(group_change);
                     step.changes.push(FileChange::LimitNewWriteSets(step.options.min_copies));
+                    return true;
                 }
                 Err(error) => {
                     self.restore.demand = None;
                     self.fail_write_demands(error);
                 }
             }
-        } else if let Some((id, intent)) = &step.first_queued_migration
+        }
+        // This follows a refused restore too, since no timer starts another step.
+        if let Some((id, intent)) = &step.first_queued_migration
             && intent.is_restripe()
         {
             let reason =
