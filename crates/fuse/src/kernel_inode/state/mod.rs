@@ -126,7 +126,7 @@ struct UnappliedReply {
     deadline: Instant,
     /// An update has not waited for it, and must be repeated.
     is_overtaken: bool,
-    /// The size to which it raises the kernel's, if it is an extension.
+    /// The size to which it, or a later extension, raises the kernel's.
     end: u64,
 }
 
@@ -523,13 +523,17 @@ impl CacheState {
                 self.needs_refresh = true;
                 self.request_update();
             }
-            Some(UnappliedReply { kind: ReplyKind::Forced { size, version }, .. }) => {
-                self.size = Bounds::new(size);
+            Some(UnappliedReply { kind: ReplyKind::Forced { size, version }, end, .. }) => {
+                // A write that the mount could not order after this reply may have extended the file since.
+                self.size = Bounds { min: size, max: size.max(end) };
                 (self.is_size_unknown, self.is_probe_cached) = (false, false);
                 if self.has_lease() || !self.has_handles() {
                     self.complete_version(version);
                 } else {
                     // The size is true now, but only a query takes the lease that keeps it so.
+                    self.request_update();
+                }
+                if end > size {
                     self.request_update();
                 }
             }

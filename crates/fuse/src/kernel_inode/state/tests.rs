@@ -424,6 +424,19 @@ fn extension_that_a_refresh_has_overtaken_still_bounds_the_size() {
 }
 
 #[test]
+fn truncate_keeps_the_end_of_a_later_write_of_another_thread() {
+    let mut driver = Driver::open(HandleUse::Write, 6);
+    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.reply_to_truncate(0);
+    let (id, _) = driver.state.begin_write(Writer::Thread(2), 0..1);
+    driver.state.record_stored_write(id, 1, driver.now);
+    driver.state.end_write(id, false);
+    driver.state.add_lock_holder(LockHolder::Other);
+    driver.state.remove_lock_holder(LockHolder::Other, driver.now);
+    assert!(driver.find_position(1) == WritePosition::AtEnd);
+}
+
+#[test]
 fn refresh_discards_a_status_from_before_an_overtaken_extension() {
     let apply_extensions: [fn(&mut CacheState); 2] =
         [|state| state.add_lock_holder(LockHolder::Other), |state| state.record_overtaken_step(8)];
