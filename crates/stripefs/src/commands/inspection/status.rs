@@ -342,7 +342,10 @@ mod tests {
 
     #[test]
     fn any_number_of_servers_fits_one_screen_and_problems_come_first() {
-        for server_count in [3, 16, 17, 18, 19, 400] {
+        let server_counts = [3, 16, 17, 18, 19, 400];
+        for (server_count, is_finalized) in
+            server_counts.iter().flat_map(|count| [(*count, false), (*count, true)])
+        {
             let mut overview = Overview {
                 status: create_status(server_count),
                 nodes: Vec::new(),
@@ -356,6 +359,11 @@ mod tests {
                     flash: vec![Default::default()],
                 }],
             };
+            // Targets report only after the finalization.
+            match is_finalized {
+                true => overview.upgrade_step = None,
+                false => overview.target_reports.clear(),
+            }
             assert!(overview.format_text().lines().count() <= SCREEN_LINE_COUNT);
 
             let status = &mut overview.status;
