@@ -1,5 +1,7 @@
 //! Has the storage servers upload and verify a file's chunks, and records the progress.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use futures::StreamExt;
@@ -10,6 +12,7 @@ use stripefs_controller_state::record::tables::UPLOADED_CHUNKS;
 use stripefs_protocol::archive::{
     AccessTier, ArchiveCopy, ChunkRun, FileDescription, TierAction, UploadChunk, UploadOutcome,
 };
+use stripefs_protocol::metadata::LayoutGrant;
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::CallError;
 
@@ -138,9 +141,16 @@ impl Job {
         rewrite_count: &AtomicU32,
     ) -> JobResult<ChunkResult> {
         let chunk_size = u64::from(copy.chunk_size);
-        let max_size = chunk_size.min(copy.size - index * chunk_size);
-        let transfer = self.admit_transfer(&self.controller.tier_load.uploads, max_size).await;
-        let grant = self.fetch_grant(Vec::new()).await?;
+        let range = index * chunk_size..copy.size.min((index + 1) * chunk_size);
+        let (mut grant, mut transfer) = (self.fetch_grant(Vec::new()).await?, None);
+        // An attempt that only waits for the timeout of a source would block the uploads of other files.
+        if self.are_sources_reachable(&grant, range.clone()) {
+            let uploads = &self.controller.tier_load.uploads;
+            transfer = Some(self.admit_transfer(uploads, range.end - range.start).await);
+            // The routes may have changed during the wait.
+            grant = self.fetch_grant(Vec::new()).await?;
+            transfer.take_if(|_| !self.are_sources_reachable(&grant, range));
+        }
         // The upload has outlived the grant's creation, so the grant's generation has the copy's content.
         self.check_upload(copy)?;
         // A primary of the chunk saves part of the network transfer. Chunks start at the same stripes, so the
@@ -155,7 +165,9 @@ impl Job {
         let build_call = |tier_revision| UploadChunk { tier_revision, copy, index, grant: grant.clone() };
         match self.controller.call_tier(server, build_call).await? {
             UploadOutcome::Stored(chunk) => {
-                transfer.complete_transfer(get_data_length(copy, chunk));
+                if let Some(transfer) = transfer {
+                    transfer.complete_transfer(get_data_length(copy, chunk));
+                }
                 self.check_read_back(self.read_chunk(copy, chunk, server).await, rewrite_count)?;
                 Ok((Some(chunk), index + 1))
             }
@@ -166,6 +178,14 @@ impl Job {
                 Err(self.handle_refusal(&grant, object, error).await)
             }
         }
+    }
+
+    /// Returns whether the primaries of all objects in `range` are expected to answer.
+    fn are_sources_reachable(&self, grant: &LayoutGrant, range: Range<u64>) -> bool {
+        let objects = BTreeSet::from_iter(grant.layout.split_range(range).filter_map(|piece| piece.object));
+        let mut routes = grant.routes.iter().filter(|route| objects.contains(&route.object));
+        let cluster = self.controller.cluster.read();
+        routes.all(|route| cluster.is_reachable(route.primary.target))
     }
 
     /// `result` is from another server than the writer, so that no cache or private directory of that one can pass.

@@ -4,6 +4,7 @@ use std::num::NonZeroU64;
 
 use stripefs_protocol::archive::TierLocation;
 use stripefs_protocol::metadata::ConfigureTier;
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
 
 use super::*;
 
@@ -73,6 +74,44 @@ async fn an_archive_progresses_without_an_outage_if_a_chunk_takes_minutes() {
         }
     }
     panic!("the archive has not finished in 1.5 times the link's time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_on_silent_servers_delay_no_other_upload() {
+    let fixture = Fixture::create_file(Cluster::start_sized(6, Default::default(), |_, _| {}).await).await;
+    let (cluster, administration) = (&fixture.cluster, fixture.client.get_administration());
+    let mut files = Vec::new();
+    for (index, servers) in [[0, 1]; 20].into_iter().chain([[2, 3]; 2]).enumerate() {
+        let placement = Placement { servers: servers.map(ServerId).into(), ..Placement::default() };
+        let striping = Some(Striping { placement, ..Striping::new(UNIT, StripeCount::AtMost(1)) });
+        let options = OpenOptions { striping, ..OpenOptions::for_creating(0o644) };
+        let file = fixture.client.open_path(ROOT, format!("/other{index}"), &options).await.unwrap();
+        file.write_at(0, create_data(2, SIZE)).await.unwrap();
+        file.close().await.unwrap();
+        files.push(file.get_id());
+    }
+    fixture.file.close().await.unwrap();
+    cluster.wait_until_quiescent().await;
+    let measure_archive = async |file| {
+        let start_time = Instant::now();
+        let id = administration.start_archive_action(file, ArchiveAction::Archive, None).await;
+        fixture.wait_for_migration(id.unwrap()).await.unwrap();
+        start_time.elapsed()
+    };
+    let (base_duration, healthy_file) = (measure_archive(files.pop().unwrap()).await, files.pop().unwrap());
+    for host in [1, 2] {
+        drop(cluster.disconnect_server(get_address(host)));
+    }
+    for link in cluster.server_links.iter().chain(&cluster.metadata_link) {
+        *link.silent_address.lock() = Some(get_address(1));
+    }
+    for file in files {
+        administration.start_archive_action(file, ArchiveAction::Archive, None).await.unwrap();
+    }
+    sleep_seconds(10).await;
+
+    let duration = measure_archive(healthy_file).await;
+    assert!(duration < base_duration + SILENCE_TIMEOUT, "{duration:?} instead of {base_duration:?}");
 }
 
 #[tokio::test(start_paused = true)]
