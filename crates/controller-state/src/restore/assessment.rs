@@ -1,6 +1,9 @@
 //! Reduces a file's evidence to the findings on which the decision rests.
 
-use stripefs_layout::Timestamp;
+use std::collections::BTreeSet;
+
+use stripefs_layout::{Sequence, Timestamp};
+use stripefs_protocol::inventory::ObjectInventory;
 
 use super::branches::Branch;
 use super::copies::NewestCopy;
@@ -44,15 +47,24 @@ fn drop_unused_source(
 
 /// Returns whether a target has an object that was allocated after one of `components`, but is not among them.
 /// The label is then that of an earlier restore, which lacked that target.
-fn has_later_object(components: &[ComponentObjects], evidence: &FileEvidence) -> bool {
+fn has_later_object(components: &[ComponentObjects], evidence: &FileEvidence, loss: &DiskLoss) -> bool {
     let current = components.iter().filter(|component| component.freeze_generation.is_none());
     let ranges = current.map(ComponentObjects::get_ids);
-    evidence.list_object_replicas().filter(|(_, _, found)| !found.label.content.is_empty()).any(
-        |(_, _, found)| {
+    let replicas = evidence.list_object_replicas();
+    let inactive = replicas.filter(|(_, _, found)| found.write_set.is_empty() && !loss.can_hide_objects);
+    let inactive = BTreeSet::from_iter(inactive.map(|(replica, ..)| replica));
+    // An epoch commits nothing until all of its members have activated it.
+    let is_unused = |found: &ObjectInventory| {
+        found.committed.last == Sequence::default()
+            && found.write_set.iter().any(|(member, _)| inactive.contains(member))
+    };
+    evidence
+        .list_object_replicas()
+        .filter(|(_, _, found)| !found.label.content.is_empty() && !is_unused(found))
+        .any(|(_, _, found)| {
             ranges.clone().any(|ids| ids.start < found.object)
                 && !ranges.clone().any(|ids| ids.contains(&found.object))
-        },
-    )
+        })
 }
 
 /// Returns the worst state of `objects`, which are those of `summary`.
@@ -77,7 +89,7 @@ fn assess_objects(
         if may_be_uncreated { ObjectState::Uncreated } else { ObjectState::Absent }
     } else if lacks_backing {
         ObjectState::Incomplete
-    } else if has_later_object(&summary.components, evidence) {
+    } else if has_later_object(&summary.components, evidence, loss) {
         worst_state.max(ObjectState::Superseded)
     } else {
         worst_state
@@ -111,12 +123,20 @@ impl<'a> Assessment<'a> {
         };
         let mut object_state = assess_objects(&summary, &objects, evidence, &loss);
         // A restore gives each object of a changed file a new epoch, unless it selects other content.
-        let mut histories =
-            objects.iter().filter(|object| !object.is_frozen()).filter_map(FoundObject::get_newest_history);
-        let is_rejected = record.generation > backup.generation
-            && histories.any(|newest| newest.activated_epoch < disks.last_restore_epoch);
-        // A replica that has never been a member can be the leftover of any later history.
-        if is_rejected || objects.iter().all(|object| object.get_newest_history().is_none()) {
+        let is_rejected = |epoch| record.generation > backup.generation && epoch < disks.last_restore_epoch;
+        let histories = Vec::from_iter(objects.iter().filter(|object| object.get_newest_history().is_some()));
+        let mut replicas = objects.iter().flat_map(|object| &object.replicas);
+        let mut epochs =
+            histories.iter().filter_map(|object| Some(object.get_newest_history()?.activated_epoch));
+        if histories.iter().all(|object| object.is_frozen())
+            && replicas.clone().next().is_some()
+            && replicas.all(|(_, _, found)| is_rejected(found.fenced_epoch))
+        {
+            // A restore leaves behind the source of a finished fill, and replicas that were never members. The
+            // objects that it has continued may have been written and deleted since.
+            object_state = object_state.max(ObjectState::Superseded);
+        } else if histories.is_empty() || epochs.any(is_rejected) {
+            // A replica that has never been a member can be the leftover of any later history.
             object_state = object_state.max(ObjectState::Bypassed);
         }
         let findings = Findings {

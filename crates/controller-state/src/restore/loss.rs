@@ -47,7 +47,7 @@ pub struct RestoredDisks {
     pub earlier_restore_count: u64,
     /// The first epoch of the last restore whose cluster has run.
     pub(super) last_restore_epoch: Epoch,
-    /// At most one target has not reported. An earlier restore that has lacked an object has added such a target.
+    /// No target with data is absent, whatever earlier restores have lacked.
     pub(super) has_all_targets: bool,
     pub(super) server_count: u32,
     /// The targets that have reported, and have their ID of the earlier cluster.
@@ -66,7 +66,7 @@ pub struct RestoredDisks {
 /// What the missing disks mean for one file.
 pub(super) struct DiskLoss<'a> {
     disks: &'a RestoredDisks,
-    has_lost_domain: bool,
+    pub has_lost_domain: bool,
     /// A whole write set of the file may be on them.
     pub can_hide_objects: bool,
 }

@@ -290,7 +290,11 @@ pub fn restore_membership(
     let restores =
         reports.iter().flat_map(|report| &report.hints).filter_map(|hints| hints.ancestry.get_last_restore());
     membership.disks.last_restore_epoch = restores.map(|(epoch, _)| epoch).max().unwrap_or_default();
-    membership.disks.has_all_targets = membership.targets.0.len() <= membership.disks.targets.len() + 1;
+    let is_empty = |target| summary.is_some_and(|summary| summary.is_target_rebuilt(target));
+    let targets = (0..membership.targets.0.len() as u32).map(TargetId);
+    let absent_targets = Vec::from_iter(targets.filter(|id| !membership.disks.present_targets.contains(id)));
+    // The summaries of version 4 do not show a placeholder as empty.
+    membership.disks.has_all_targets = absent_targets.len() <= 1 || absent_targets.into_iter().all(is_empty);
     if let Some(summary) = summary {
         membership.separate_absent_domains(reports, summary);
     }
@@ -316,7 +320,10 @@ pub fn restore_membership(
     }
     for (id, target) in (0..).map(TargetId).zip(targets.0) {
         // Nothing references or shows an unknown target. Its record only keeps its ID from being reused.
-        let mut target = target.unwrap_or_else(|| create_target(ServerId::default(), 0));
+        // The targets of the placeholder server stay empty in later summaries.
+        let is_placeholder = is_empty(id) && disks.placeholder_server.0 < disks.server_count;
+        let server = if is_placeholder { disks.placeholder_server } else { ServerId::default() };
+        let mut target = target.unwrap_or_else(|| create_target(server, 0));
         if !disks.targets.contains_key(&target.disk) {
             // The disk may be newer than this state. If it returns, it is unknown, and so is refused with its data.
             (target.disk, target.is_lost) = (0, true);

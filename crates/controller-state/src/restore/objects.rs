@@ -119,12 +119,21 @@ impl FoundObject<'_> {
 
     /// Returns whether the history has live bytes in an undecodable codeword.
     fn lacks_fragments(&self, evidence: &FileEvidence) -> bool {
-        let newest_epoch = self.get_newest_history().map(|newest| newest.activated_epoch);
+        let newest = self.get_newest_history();
         // The newest complete replica has every earlier version, so the replicas after it add nothing.
         let complete_index = self.replicas.iter().position(|(_, _, found)| found.is_complete);
         let replicas = &self.replicas[..complete_index.map_or(self.replicas.len(), |index| index + 1)];
-        let members = replicas.iter().filter(|(_, _, found)| Some(found.activated_epoch) == newest_epoch);
-        let overwrites = members.filter_map(|(replica, ..)| evidence.overwrites.get(replica)).flatten();
+        let overwrites = replicas.iter().flat_map(|(replica, _, found)| {
+            // The tail of a former member counts as far as the newest history has kept it.
+            let is_in_history = move |extent: &&ExtentVersion| {
+                newest.is_some_and(|newest| {
+                    let epoch = newest.committed.epoch_starts.get_epoch(extent.sequence);
+                    found.activated_epoch == newest.activated_epoch
+                        || (extent.sequence <= newest.committed.last && epoch == Some(found.activated_epoch))
+                })
+            };
+            evidence.overwrites.get(replica).into_iter().flatten().filter(is_in_history)
+        });
         let overwrites = Overwrites::new(overwrites.collect());
         let extents = replicas.iter().filter_map(|(replica, ..)| evidence.undecodable_extents.get(replica));
         extents.flatten().any(|extent| !overwrites.has_replaced(extent))
@@ -162,7 +171,10 @@ impl FoundObject<'_> {
     fn may_be_outdated(&self, evidence: &FileEvidence, loss: &DiskLoss) -> bool {
         // Until an epoch has committed an entry, its activation may not have created every member.
         let may_be_activating = self.get_newest_history().is_some_and(|newest| {
-            newest.committed.epoch_starts.get_epoch(newest.committed.last) < Some(newest.activated_epoch)
+            let last_epoch = newest.committed.epoch_starts.get_epoch(newest.committed.last);
+            // The members of the earlier epoch are not deleted before that.
+            let has_earlier_members = last_epoch.is_none() || self.replicas.len() > 1 || loss.has_lost_domain;
+            last_epoch < Some(newest.activated_epoch) && has_earlier_members
         });
         let is_explained =
             |target| loss.may_be_lost(target) || (may_be_activating && loss.has_reported(target));

@@ -18,7 +18,8 @@ use super::*;
 use crate::record::archive::StoredCopy;
 use crate::record::tables::{COUNTERS, Counters, FILES, RETIRED_COPIES, SERVERS};
 use crate::record::{
-    BackingRecord, ComponentObjects, FileOwner, FileRecord, GroupRecord, LayoutSummary, SourceRecord,
+    BackingRecord, ComponentObjects, FileOwner, FileRecord, GroupRecord, LayoutSummary, MigrationIntent,
+    MigrationKind, RunningMigration, SourceRecord,
 };
 
 const FILE: FileId = FileId(2);
@@ -68,6 +69,7 @@ fn create_evidence(
             object: ObjectId(1),
             label: summary.encode_label(Timestamp::default()),
             activated_epoch: Epoch(epoch),
+            fenced_epoch: Epoch(epoch),
             generation: Generation(5),
             write_set: members.map(|id| (ReplicaId(id.into()), TargetId(id))).to_vec(),
             last_sequence: committed.last,
@@ -272,33 +274,51 @@ fn a_removed_server_is_a_lost_domain_unless_it_was_empty() {
         let cases = [(ServerContent::Empty, 0), (ServerContent::Referenced, 1), (ServerContent::Lost, 1)];
         for (content, expected_count) in cases {
             SERVERS.put_row(transaction, &ServerId(0), &membership::create_server("removed"));
-            let server = RegisterServer {
-                name: "present".into(),
-                incarnation: 1,
-                previous_registration: Epoch::default(),
-                address: ([127, 0, 0, 1], 1).into(),
-                failure_domain: "present".into(),
-                pool: None,
-                disks: Vec::new(),
-                omitted_targets: Vec::new(),
-            };
-            let membership =
-                Some(MembershipSummary { servers: vec![content], ..MembershipSummary::default() });
-            let report = ServerReport {
-                request: JoinCluster {
-                    server,
-                    disks: Vec::new(),
-                    final_counters: Vec::new(),
-                    has_pending_targets: false,
-                },
-                hints: vec![RestoreHints { membership, ..RestoreHints::default() }],
-                unusable_disks: [].into(),
-            };
+            let report = create_report(MembershipSummary { servers: vec![content], ..Default::default() });
             let absent = AbsentServers { removed: ["removed".into()].into(), ..AbsentServers::default() };
             assert_eq!(
                 restore_membership(transaction, &[report], &absent).unwrap().lost_domain_count,
                 expected_count
             );
+        }
+    });
+}
+
+/// Returns the report of a server without disks.
+fn create_report(summary: MembershipSummary) -> ServerReport {
+    let server = RegisterServer {
+        name: "present".into(),
+        incarnation: 1,
+        previous_registration: Epoch::default(),
+        address: ([127, 0, 0, 1], 1).into(),
+        failure_domain: "present".into(),
+        pool: None,
+        disks: Vec::new(),
+        omitted_targets: Vec::new(),
+    };
+    ServerReport {
+        request: JoinCluster {
+            server,
+            disks: Vec::new(),
+            final_counters: Vec::new(),
+            has_pending_targets: false,
+        },
+        hints: vec![RestoreHints { membership: Some(summary), ..RestoreHints::default() }],
+        unusable_disks: [].into(),
+    }
+}
+
+#[test]
+fn the_placeholders_of_earlier_restores_are_no_absent_disks() {
+    run_transaction(|transaction| {
+        for (empty_targets, expected) in [(0b011, false), (0b111, true)] {
+            let summary = MembershipSummary {
+                target_count: 3,
+                rebuilt_targets: vec![empty_targets],
+                ..Default::default()
+            };
+            let disks = restore_membership(transaction, &[create_report(summary)], &AbsentServers::default());
+            assert_eq!(disks.unwrap().has_all_targets, expected);
         }
     });
 }
@@ -648,6 +668,30 @@ fn replicas_that_an_earlier_restore_has_not_continued_are_outdated_without_the_t
 }
 
 #[test]
+fn a_source_that_an_earlier_restore_has_left_behind_proves_no_unwritten_fill() {
+    for (last_restore_epoch, expected) in
+        [(Epoch(2), FileOutcome::Rebuilt), (Epoch(4), FileOutcome::Outdated)]
+    {
+        let mut summary = create_summary(1, false);
+        let new_objects =
+            ComponentObjects { first_object: ObjectId(2), is_new: true, ..summary.components[0] };
+        summary.components[0].freeze_generation = Some(Generation(4));
+        summary.components.push(new_objects);
+        let source = SourceRecord::Objects { layout: summary.record.get_layout(), overflow: None };
+        let migration = Some(RunningMigration {
+            id: MigrationId(1),
+            intent: MigrationIntent::new(MigrationKind::Restore, None),
+            retry_count: 0,
+            swap_generation: Some(Generation(5)),
+        });
+        summary.record.backing = Some(BackingRecord { source, length: 100, stored_bytes: 100, migration });
+        let evidence = create_evidence(&summary, &[(1, 3, [1, 2]), (2, 3, [1, 2])], false);
+        let disks = RestoredDisks { last_restore_epoch, ..RestoredDisks::default() };
+        assert_eq!(restore_with_disks(evidence, disks), expected);
+    }
+}
+
+#[test]
 fn a_repeated_restore_with_all_disks_creates_the_objects_of_a_fill_that_was_starting() {
     for (has_all_targets, expected) in [(true, FileOutcome::Rebuilt), (false, FileOutcome::Damaged)] {
         let mut summary = create_branch_summary(1);
@@ -714,9 +758,8 @@ fn a_third_restore_does_not_return_to_the_history_that_the_second_has_rejected()
 
 #[test]
 fn a_member_that_its_activation_has_not_created_yet_is_no_later_write_set() {
-    let mut evidence = create_evidence(&create_summary(1, false), &[(1, 3, [1, 2])], false);
-    let InventoryContent::Object(primary) = &mut evidence.replicas[0].1.content else { unreachable!() };
-    primary.activated_epoch = Epoch(4);
+    let mut evidence = create_evidence(&create_summary(1, false), &[(1, 3, [1, 2]), (3, 3, [1, 3])], false);
+    change_inventories(&mut evidence, 1..=1, |primary| primary.activated_epoch = Epoch(4));
     let outcomes = [(0, 2), (2, 2), (0, 1)].map(|(lost_domain_count, last_target)| {
         let present_targets = (1..=last_target).map(TargetId).collect();
         let disks = RestoredDisks { lost_domain_count, present_targets, ..RestoredDisks::default() };
@@ -725,6 +768,52 @@ fn a_member_that_its_activation_has_not_created_yet_is_no_later_write_set() {
         restorer.2.into_inner().unwrap()
     });
     assert_eq!(outcomes, [FileOutcome::Rebuilt, FileOutcome::Outdated, FileOutcome::Outdated]);
+
+    evidence.replicas.pop();
+    let disks = RestoredDisks { present_targets: (1..=3).map(TargetId).collect(), ..Default::default() };
+    assert_eq!(restore_with_disks(evidence, disks), FileOutcome::Outdated, "the earlier member was deleted");
+}
+
+#[test]
+fn an_undecodable_extent_is_no_damage_if_the_kept_tail_of_a_former_member_has_replaced_it() {
+    for (sequence, expected) in [(2, FileOutcome::Rebuilt), (3, FileOutcome::Damaged)] {
+        let mut evidence =
+            create_evidence(&create_summary(1, false), &[(1, 2, [1, 2]), (3, 3, [2, 3])], false);
+        change_inventories(&mut evidence, 3..=3, |member| member.is_complete = false);
+        let create_extent = |sequence| ExtentVersion { range: 10..20, sequence: Sequence(sequence) };
+        evidence.undecodable_extents.insert(ReplicaId(1), vec![create_extent(1)]);
+        evidence.overwrites.insert(ReplicaId(1), vec![create_extent(sequence)]);
+        assert_eq!(restore_evidence(evidence, 1).0, expected, "the newest history has version {sequence}");
+    }
+}
+
+#[test]
+fn a_label_that_an_earlier_restore_has_left_behind_proves_no_empty_file() {
+    for (last_restore_epoch, expected) in
+        [(Epoch(2), FileOutcome::Rebuilt), (Epoch(4), FileOutcome::Outdated)]
+    {
+        let mut evidence = create_evidence(&create_summary(1, true), &[(1, 3, [1, 2])], false);
+        change_inventories(&mut evidence, 1..=1, |inventory| inventory.write_set.clear());
+        let disks = RestoredDisks { last_restore_epoch, ..RestoredDisks::default() };
+        assert_eq!(restore_with_disks(evidence, disks), expected);
+    }
+}
+
+#[test]
+fn a_later_object_whose_first_activation_has_not_ended_outdates_nothing() {
+    for (is_peer_active, expected) in [(false, FileOutcome::Rebuilt), (true, FileOutcome::Outdated)] {
+        let replicas = [(1, 3, [1, 2]), (2, 3, [1, 2]), (3, 3, [3, 4]), (4, 3, [3, 4])];
+        let mut evidence = create_evidence(&create_summary(1, false), &replicas, false);
+        change_inventories(&mut evidence, 3..=4, |found| {
+            (found.object, found.committed) = (ObjectId(2), CommittedPrefix::default())
+        });
+        if !is_peer_active {
+            change_inventories(&mut evidence, 4..=4, |peer| {
+                (peer.write_set, peer.label) = Default::default()
+            });
+        }
+        assert_eq!(restore_evidence(evidence, 0).0, expected);
+    }
 }
 
 #[test]

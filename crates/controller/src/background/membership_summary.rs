@@ -24,7 +24,10 @@ fn build_summary(
     let mut rebuilt_targets = vec![0; targets.len().div_ceil(8)];
     for (index, (id, target)) in targets.iter().enumerate() {
         let server_index = target.server.0 as usize;
-        if TargetCounts::load(view, *id)?.referenced_replica_count == 0 {
+        if servers.get(server_index).is_some_and(|(_, server)| server.is_placeholder()) {
+            // It has never had data.
+            rebuilt_targets[index / 8] |= 1 << (index % 8);
+        } else if TargetCounts::load(view, *id)?.referenced_replica_count == 0 {
             let is_removed =
                 servers.get(server_index).is_some_and(|(_, server)| server.state == ServerState::Removed);
             // A restore clears the ID of an absent disk, and drops its references without a rebuild.

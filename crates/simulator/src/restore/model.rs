@@ -58,7 +58,11 @@ impl ModelFile {
                 Some(FileOutcome::Deleted) => false,
                 Some(FileOutcome::Outdated) if self.was_doubtful => true,
                 // The first write can allocate objects that no server has created yet.
-                Some(FileOutcome::Damaged) if !self.is_written && self.pending_content.is_some() => true,
+                Some(FileOutcome::Outdated | FileOutcome::Damaged)
+                    if !self.is_written && self.pending_content.is_some() =>
+                {
+                    true
+                }
                 Some(FileOutcome::Outdated | FileOutcome::Damaged) => loss.exceeds_redundancy(),
             };
         if is_permitted { Ok(()) } else { Err(format!("file {} is {outcome:?} after {loss:?}", self.id)) }
