@@ -18,7 +18,7 @@ Under one nonce each position of the log is written once, and the index names th
 start pointer, no sequence number and no record of names. An old or foreign record is either ignored or identical to what it overwrites.
 
 Checkpoints wait for a destage, and headers and the watermark carry the destaged counter. The disk alone is then what a power loss a second earlier would have left,
-and the log's format and recovery are unchanged. The price is that corruption of a batch that was only on flash looks like a torn write, which the disk's counter then reveals.
+and the log's format and recovery are unchanged.
 
 The label is written up to four times a second while metadata changes, so it lives on flash too. Its gain was not measured by itself.
 
@@ -85,3 +85,28 @@ A copy of the disk from after the journal's last known destage still gets the re
 like any corruption. Verifying them in the replay was rejected: compaction copies corrupt blocks as corrupt, so that would drop confirmed batches.
 
 With the flash of all copies lost at once, a write from 0.6 s before the power loss gave `EIO` and `DATA_DAMAGED`, and one from just before it was lost without notice.
+
+## Damaged and older flash
+
+That last result was a wrong answer for a *corrupt* device too: the replay skipped a bad record as if it were torn. Now each flush ends with a second flush of
+two counters, which are stored twice. A start that they contradict is refused.
+
+| State of the flash | Evidence |
+|---|---|
+| A confirmed record is corrupt, or the journal's end is lost | The log ends before the confirmed counter. |
+| Both copies of the counters or of the label are corrupt | Their checksums. A corrupt label used to be ignored. |
+| The whole device is from before a flush that the disk shows | The checkpoint, the watermark or a batch header exceeds the started counter. So a flush that bypasses the journal writes the counters too. |
+| It is newer than the disk | A record names a destaged batch that the disk lacks. Such a disk used to start without the journal. |
+
+| Option | Why not |
+|---|---|
+| Only later records name the confirmed counter | The last flush has no later record. |
+| The counters share the records' flush | A torn write could leave them without the records, and would be refused as corruption. |
+| Start as a rolled-back disk, and report the counter | The start changes the nonce, so if all copies do that, a repair of the flash can no longer bring the changes back. |
+
+**No design detects the rest.** Let the flash return to its intact state of time T, while the disk shows no flush after T. The disk then differs from its state at T
+only by unflushed writes, which a power loss at T may leave too. If no heartbeat and no other copy has anything from after T, the whole cluster is
+in a state that a power loss at T produces, and there it must start and return the bytes of T. Only evidence on another device before each reply could separate
+the two runs. On the disk, that is the flush which the flash exists to avoid, and that device could roll back too. It is the same limit as for the disks of all copies without flash.
+
+The tests damage and zero each block of the journal, and use an older device. Without the check of the counters, both tests failed with missing changes.

@@ -87,7 +87,7 @@ pub enum OpenError {
     #[error("the target is corrupt: {0}")]
     Corrupt(String),
     #[error(
-        "the target did not stop cleanly, and its last changes are on flash: {0}. Restore the flash directory; or, if it is lost for good, delete the file {marker} in the target, and the other copies replace those changes",
+        "the target did not stop cleanly, and its last changes are on flash: {0}. Restore the flash directory; or delete the file {marker} in the target, which discards those changes, so that only the other copies have them",
         marker = flash::MARKER_NAME
     )]
     MissingFlash(io::Error),

@@ -23,15 +23,20 @@ impl Injector<'_> {
         self.cut_power(&[node])
     }
 
+    fn list_markers(&self, node: NodeName) -> Result<Vec<PathBuf>> {
+        let mut markers = Vec::new();
+        for target in fs::read_dir(self.cluster.get_data_directory(node))? {
+            markers.extend(Some(target?.path().join(MARKER_NAME)).filter(|marker| marker.exists()));
+        }
+        Ok(markers)
+    }
+
     /// Follows the procedure in docs/operator/flash.md.
     fn accept_flash_loss(&self, node: NodeName) -> Result<()> {
-        for target in fs::read_dir(self.cluster.get_data_directory(node))? {
-            let marker = target?.path().join(MARKER_NAME);
-            if marker.exists() {
-                let result = self.cluster.start_node(node).and_then(|()| self.cluster.wait_until_ready(node));
-                ensure!(result.is_err(), "{node} has started without its flash");
-                fs::remove_file(marker)?;
-            }
+        for marker in self.list_markers(node)? {
+            let result = self.cluster.start_node(node).and_then(|()| self.cluster.wait_until_ready(node));
+            ensure!(result.is_err(), "{node} has started without its flash");
+            fs::remove_file(marker)?;
         }
         Ok(())
     }
@@ -50,6 +55,12 @@ impl Injector<'_> {
                 self.save_copies(node, &directories)?;
                 self.stop_abruptly(node)?;
                 restore_copies(&directories)?;
+                // The start succeeds only if the disk shows no flush after the copy.
+                if self.cluster.start_node(node).and_then(|()| self.cluster.wait_until_ready(node)).is_ok() {
+                    return self.record_fault(kind, &[node], start);
+                }
+                self.cluster.kill_node(node)?;
+                self.list_markers(node)?.iter().try_for_each(fs::remove_file)?;
             }
             FaultKind::StallFlash => {
                 self.flash_disks[&node].set_frozen(true)?;

@@ -8,9 +8,11 @@ use serde::{Deserialize, Serialize};
 use stripefs_protocol::metadata::DiskLabel;
 
 use super::journal::{Journal, replay_journal};
+use crate::disk::damage::DamageLog;
 use crate::disk::files::{Directory, File, SystemDirectory};
 use crate::disk::index::Checkpoint;
 use crate::disk::label::{LABEL_NAME, LabelFile};
+use crate::disk::log::recovery::replay_log;
 use crate::disk::{OpenError, slot_file};
 
 /// An empty file on the disk. While it exists, confirmed changes may be on flash only.
@@ -60,17 +62,29 @@ impl From<FlashOptions> for FlashDevice {
     }
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+/// What a start must find after the replay.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Counters {
+    /// The last batch that the journal has confirmed. The log cannot end before it.
+    confirmed: u64,
+    /// The last batch whose flush has started on either device. The disk cannot have flushed a later one.
+    started: u64,
+}
+
+#[derive(Serialize, Deserialize)]
 struct Identity {
     disk: u128,
     /// Differs for each start of the target, so no journal of another start is replayed.
     nonce: u64,
     journal_bytes: u64,
+    counters: Counters,
 }
 
 /// The open files on flash.
 pub struct Binding {
     pub journal: Journal,
+    identity: Identity,
+    identity_file: Arc<dyn File>,
     label_file: Arc<dyn File>,
     directory: Arc<dyn Directory>,
 }
@@ -87,20 +101,36 @@ impl Binding {
         let create_files = || {
             let max_bytes = (device.capacity_bytes - SLOT_FILE_BYTES).min(MAX_JOURNAL_BYTES);
             let journal = Journal::format_file(directory.create_file(JOURNAL_NAME)?, nonce, max_bytes)?;
-            let identity = Identity { disk, nonce, journal_bytes: journal.capacity_bytes };
-            slot_file::write_value(&*slot_file::create_file(&*directory, IDENTITY_NAME)?, &identity)?;
+            let identity = Identity {
+                disk,
+                nonce,
+                journal_bytes: journal.capacity_bytes,
+                counters: Counters::default(),
+            };
+            let identity_file = slot_file::create_file(&*directory, IDENTITY_NAME)?;
             let label_file = slot_file::create_file(&*directory, LABEL_NAME)?;
-            Ok(Self { journal, label_file, directory: directory.clone() })
+            Ok(Self { journal, identity, identity_file, label_file, directory: directory.clone() })
         };
         create_files().inspect_err(|_| remove_files(&*directory))
     }
 
     /// Fails if a file was deleted. Its writes and flushes still succeed, but no start would find them.
-    pub fn check_files(&self) -> io::Result<()> {
+    fn check_files(&self) -> io::Result<()> {
         FILE_NAMES.iter().try_for_each(|name| {
             let file = self.directory.open_file(name)?;
             file.map(drop).ok_or_else(|| io::Error::other(format!("the file {name:?} was deleted")))
         })
+    }
+
+    /// Records that the flush of the batch `counter` has started. If `is_journaled`, its records must be flushed.
+    pub fn write_counter(&mut self, counter: u64, is_journaled: bool) -> io::Result<()> {
+        let counters = &mut self.identity.counters;
+        counters.started = counter;
+        if is_journaled {
+            counters.confirmed = counter;
+        }
+        slot_file::write_value(&*self.identity_file, &self.identity)?;
+        self.check_files()
     }
 
     pub fn write_label(&self, label: &DiskLabel) -> io::Result<()> {
@@ -124,29 +154,57 @@ pub fn remove_marker(disk: &dyn Directory) -> io::Result<()> {
     disk.flush_names()
 }
 
-/// Returns the journal and the label of the start that `nonce` identifies.
+/// Returns the journal, the counters and the label of the start that `nonce` identifies.
 fn open_bound_files(
     device: Option<&FlashDevice>,
     disk: u128,
     nonce: u64,
-) -> io::Result<(Arc<dyn File>, Option<DiskLabel>)> {
+) -> io::Result<(Arc<dyn File>, Counters, DiskLabel)> {
     let device = device.ok_or_else(|| io::Error::other("server.flash_directory is not set"))?;
     let directory = (device.open_directory)(disk)?;
     let open_file = |name| {
         directory.open_file(name)?.ok_or_else(|| io::Error::other(format!("{disk:032x}/{name} is missing")))
     };
     let journal = open_file(JOURNAL_NAME)?;
-    let expected = Identity { disk, nonce, journal_bytes: journal.get_length()? };
-    if slot_file::read_value(&*open_file(IDENTITY_NAME)?) != Some(expected) {
-        let message =
-            format!("{disk:032x}/{JOURNAL_NAME} is damaged, or belongs to another start of the target");
-        return Err(io::Error::other(message));
-    }
-    Ok((journal, slot_file::read_value(&*open_file(LABEL_NAME)?)))
+    let expected = (disk, nonce, journal.get_length()?);
+    let identity = slot_file::read_value::<Identity>(&*open_file(IDENTITY_NAME)?)
+        .filter(|identity| (identity.disk, identity.nonce, identity.journal_bytes) == expected)
+        .ok_or_else(|| {
+            io::Error::other(format!(
+                "{disk:032x}/{JOURNAL_NAME} is damaged, or belongs to another start of the target"
+            ))
+        })?;
+    let label = slot_file::read_value(&*open_file(LABEL_NAME)?)
+        .ok_or_else(|| io::Error::other(format!("{disk:032x}/{LABEL_NAME} is damaged")))?;
+    Ok((journal, identity.counters, label))
 }
 
-/// Moves to the disk what the last start left on flash. Without that flash, the target does not open: it may only be
-/// unmounted, and a start with a new nonce would discard confirmed changes for good.
+/// Fails unless a power loss of intact devices can have left `counters` beside the log in `directory`.
+fn check_counters(
+    directory: &dyn Directory,
+    checkpoint: &Checkpoint,
+    counters: Counters,
+) -> Result<(), OpenError> {
+    let end = replay_log(directory, &DamageLog::default(), checkpoint, |_| Ok(()))?;
+    let Counters { confirmed, started } = counters;
+    let message = if end.counter < confirmed {
+        format!(
+            "the journal has confirmed batch {confirmed}, but batch {} is damaged or missing",
+            end.counter + 1
+        )
+    } else if end.durable_counter > started {
+        format!(
+            "the journal is an older copy: it ends at batch {started}, and the disk has flushed batch {}",
+            end.durable_counter
+        )
+    } else {
+        return Ok(());
+    };
+    Err(OpenError::MissingFlash(io::Error::other(message)))
+}
+
+/// Moves to the disk what the last start left on flash. If that flash is absent, damaged or of another age, the target does
+/// not open: the same may have happened to all copies, and a start with a new nonce would discard confirmed changes for good.
 pub fn recover_from_flash(
     device: Option<&FlashDevice>,
     directory: &dyn Directory,
@@ -154,19 +212,12 @@ pub fn recover_from_flash(
     checkpoint: &Checkpoint,
 ) -> Result<(), OpenError> {
     if directory.open_file(MARKER_NAME)?.is_some() {
-        let (journal, label) =
+        let (journal, counters, label) =
             open_bound_files(device, disk, checkpoint.nonce).map_err(OpenError::MissingFlash)?;
-        if let Some(replayed_bytes) = replay_journal(&*journal, directory, checkpoint)? {
-            if let Some(label) = label {
-                LabelFile::open(directory)?.write_label(label)?;
-            }
-            tracing::info!(disk, replayed_bytes, "replayed the journal on flash");
-        } else {
-            tracing::warn!(
-                disk,
-                "the disk is older than its journal on flash, and starts as a rolled-back disk"
-            );
-        }
+        let replayed_bytes = replay_journal(&*journal, directory, checkpoint)?;
+        check_counters(directory, checkpoint, counters)?;
+        LabelFile::open(directory)?.write_label(label)?;
+        tracing::info!(disk, replayed_bytes, "replayed the journal on flash");
     }
     // Also if it is absent, because its removal may not be durable yet.
     Ok(remove_marker(directory)?)

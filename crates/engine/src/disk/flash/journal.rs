@@ -116,13 +116,13 @@ impl Journal {
 
 /// Durably writes all intact records after `checkpoint` to their segments in `disk`, and returns their bytes.
 ///
-/// Returns `None` and writes nothing if `disk` is an older copy. It lacks what bypassed the journal or has left it, so the
+/// Fails and writes nothing if `disk` is an older copy. It lacks what bypassed the journal or has left it, so the
 /// records would follow a gap, or refer to copy segments that it does not have.
 pub fn replay_journal(
     file: &dyn File,
     disk: &dyn Directory,
     checkpoint: &Checkpoint,
-) -> Result<Option<u64>, OpenError> {
+) -> Result<u64, OpenError> {
     let read_journal = |offset, length| file.read_bytes(offset, length).map_err(OpenError::MissingFlash);
     let file_length = file.get_length().map_err(OpenError::MissingFlash)?;
     let mut records = Vec::new();
@@ -133,7 +133,9 @@ pub fn replay_journal(
     }
     let disk_counter = records.iter().map(|(_, header)| header.disk_counter).max().unwrap_or_default();
     if !has_batch(disk, checkpoint, disk_counter)? {
-        return Ok(None);
+        let message =
+            format!("the disk is an older copy: it lacks batch {disk_counter}, which it had flushed");
+        return Err(OpenError::MissingFlash(io::Error::other(message)));
     }
 
     let (mut replayed_bytes, mut segments) = (0, BTreeSet::new());
@@ -156,5 +158,5 @@ pub fn replay_journal(
         disk.create_file(&get_segment_name(segment))?.flush_data()?;
     }
     disk.flush_names()?;
-    Ok(Some(replayed_bytes))
+    Ok(replayed_bytes)
 }

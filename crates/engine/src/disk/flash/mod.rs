@@ -9,7 +9,7 @@ mod destage;
 mod journal;
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -36,17 +36,20 @@ const SLOW_FLASH_PAUSE_FACTOR: u32 = 8;
 
 struct Attachment {
     binding: Binding,
-    pause_end: Instant,
+    /// `Some` while a slow device is bypassed. The disk has no marker meanwhile.
+    pause_end: Option<Instant>,
     /// When the label on the disk fell behind the one on flash.
     label_change_time: Option<Instant>,
 }
 
 pub(super) struct Flash {
     pub device: Option<FlashDevice>,
-    /// `Some` while the disk has the marker. Locked during each write to flash, and before the destager's lock.
+    /// Locked during each write to flash, and before the destager's lock.
     attachment: Mutex<Option<Attachment>>,
     /// The target is stopping. Changes under the lock of `attachment`.
     is_detached: AtomicBool,
+    /// The last batch whose flush has started. Changes under the lock of `attachment`.
+    started_counter: AtomicU64,
     status: Mutex<FlashStatus>,
     pub signal: Signal,
 }
@@ -57,6 +60,7 @@ impl Flash {
             device,
             attachment: Mutex::default(),
             is_detached: AtomicBool::new(false),
+            started_counter: AtomicU64::new(0),
             status: Mutex::default(),
             signal: Signal::default(),
         }
@@ -90,21 +94,27 @@ impl Engine {
         Some(FlashStatus { pending_bytes, ..*self.flash.status.lock() })
     }
 
+    /// Must precede the creation of the marker.
+    fn update_binding(&self, binding: &mut Binding) -> io::Result<()> {
+        let counter =
+            self.flash.started_counter.load(Ordering::Relaxed).max(self.destager.get_disk_counter());
+        binding.write_counter(counter, false)?;
+        binding.write_label(&self.label.get_label())
+    }
+
     /// Starts to use the flash device. Fails only with an error of the disk.
     pub fn attach_flash(&self) -> io::Result<()> {
         let Some(device) = &self.flash.device else { return Ok(()) };
         let binding = Binding::create_files(device, self.disk, self.nonce);
         let mut attachment = self.flash.attachment.lock();
-        let write_label = |binding: Binding| binding.write_label(&self.label.get_label()).map(|()| binding);
-        match binding.and_then(write_label) {
+        match binding.and_then(|mut binding| self.update_binding(&mut binding).map(|()| binding)) {
             Ok(binding) if self.flash.is_detached.load(Ordering::Relaxed) => binding.remove_files(),
             Ok(binding) => {
                 create_marker(&*self.directory)?;
                 let mut status = self.flash.status.lock();
                 (status.state, status.capacity_bytes) = (FlashState::Active, binding.journal.capacity_bytes);
                 tracing::info!(disk = self.disk, status.capacity_bytes, "using a journal on flash");
-                *attachment =
-                    Some(Attachment { binding, pause_end: Instant::now(), label_change_time: None });
+                *attachment = Some(Attachment { binding, pause_end: None, label_change_time: None });
             }
             Err(error) => self.flash.record_failure(self.disk, &error),
         }
@@ -112,11 +122,15 @@ impl Engine {
     }
 
     /// Makes the disk complete by itself.
-    fn release_attachment(&self, attachment: &mut Option<Attachment>) -> io::Result<()> {
-        let Some(Attachment { binding, .. }) = attachment.take() else { return Ok(()) };
+    fn release_marker(&self) -> io::Result<()> {
         self.destage_batches(u64::MAX)?;
         self.label.save_label()?;
-        remove_marker(&*self.directory)?;
+        remove_marker(&*self.directory)
+    }
+
+    fn release_attachment(&self, attachment: &mut Option<Attachment>) -> io::Result<()> {
+        let Some(Attachment { binding, .. }) = attachment.take() else { return Ok(()) };
+        self.release_marker()?;
         binding.remove_files();
         Ok(())
     }
@@ -144,31 +158,37 @@ impl Engine {
         }
     }
 
-    /// Makes `batches` durable on flash, unless it returns `false`.
-    pub fn journal_batches(&self, batches: &[&WrittenBatch]) -> io::Result<bool> {
-        if !self.flash.is_active() {
+    /// Makes `batches`, which end with the batch `counter`, durable on flash, unless it returns `false`.
+    pub fn journal_batches(&self, batches: &[&WrittenBatch], counter: u64) -> io::Result<bool> {
+        if self.flash.device.is_none() {
             return Ok(false);
         }
         let mut guard = self.flash.attachment.lock();
+        self.flash.started_counter.store(counter, Ordering::Relaxed);
         let Some(Attachment { binding, pause_end, .. }) = &mut *guard else {
             return Ok(false);
         };
-        let journal = &mut binding.journal;
         let (ranges, costs) = (list_ranges(batches), self.get_disk_costs());
         let log_bytes: u64 = ranges.iter().map(|(range, _)| range.length).sum();
+        if pause_end.is_some_and(|time| Instant::now() < time) {
+            self.flash.status.lock().bypassed_bytes += log_bytes;
+            return Ok(false);
+        } else if pause_end.take().is_some() {
+            if let Err(error) = self.update_binding(binding) {
+                return self.abandon_flash(&mut guard, &error).map(|()| false);
+            }
+            create_marker(&*self.directory)?;
+        }
+
+        let journal = &mut binding.journal;
         let required_bytes = Journal::compute_required_bytes(ranges.iter().map(|(range, _)| range));
         let limit_bytes = self.compute_backlog_limit(journal.capacity_bytes);
         // The disk spends little more on such a flush than on its transfer, so flash would only wear.
         let is_large =
             (1..=log_bytes).contains(&costs.compute_transfer_bytes(costs.compute_flush_interval() / 2));
-        if is_large
-            || Instant::now() < *pause_end
-            || batches.iter().any(|written| written.file.is_direct())
-            || !self.destager.wait_for_space(required_bytes, limit_bytes)
-        {
-            self.flash.status.lock().bypassed_bytes += log_bytes;
-            return Ok(false);
-        }
+        let is_journaled = !is_large
+            && !batches.iter().any(|written| written.file.is_direct())
+            && self.destager.wait_for_space(required_bytes, limit_bytes);
 
         let (start_time, previous_bytes) = (Instant::now(), journal.appended_bytes);
         let disk_counter = self.destager.get_disk_counter();
@@ -177,21 +197,31 @@ impl Engine {
                 written.file.read_into(offset, length, buffer)
             })
         };
-        let result = ranges.iter().try_for_each(append_range).and_then(|()| journal.flush_records());
-        if let Err(error) = result.and_then(|()| binding.check_files()) {
+        let result = if is_journaled {
+            ranges.iter().try_for_each(append_range).and_then(|()| journal.flush_records())
+        } else {
+            Ok(())
+        };
+        // Its own flush, after the records': only that order tells their corruption from a torn write.
+        if let Err(error) = result.and_then(|()| binding.write_counter(counter, is_journaled)) {
             return self.abandon_flash(&mut guard, &error).map(|()| false);
         }
         let duration = start_time.elapsed();
-        let excess_duration = duration.saturating_sub(costs.append_latency.max(MIN_SLOW_FLUSH_DURATION));
-        if !excess_duration.is_zero() && costs.compute_transfer_bytes(excess_duration) >= log_bytes {
-            *pause_end = Instant::now() + SLOW_FLASH_PAUSE_FACTOR * duration;
+        if is_journaled {
+            self.flash.status.lock().written_bytes += log_bytes;
+            self.destager.add_batches(batches, binding.journal.appended_bytes - previous_bytes);
+        } else {
+            self.flash.status.lock().bypassed_bytes += log_bytes;
         }
-        self.flash.status.lock().written_bytes += log_bytes;
-        self.destager.add_batches(batches, binding.journal.appended_bytes - previous_bytes);
-        if self.destager.is_destage_due(limit_bytes, MAX_DESTAGE_DELAY) {
+        let excess_duration = duration.saturating_sub(costs.append_latency.max(MIN_SLOW_FLUSH_DURATION));
+        let flash_bytes = if is_journaled { log_bytes } else { 0 };
+        if !excess_duration.is_zero() && costs.compute_transfer_bytes(excess_duration) >= flash_bytes {
+            *pause_end = Some(Instant::now() + SLOW_FLASH_PAUSE_FACTOR * duration);
+            self.release_marker()?;
+        } else if self.destager.is_destage_due(limit_bytes, MAX_DESTAGE_DELAY) {
             self.flash.signal.notify_thread();
         }
-        Ok(true)
+        Ok(is_journaled)
     }
 
     /// With flash, the disk gets the label within `MAX_LABEL_DELAY`, and at once if it lists another process.
@@ -201,7 +231,7 @@ impl Engine {
         }
         let mut guard = self.flash.attachment.lock();
         self.check_health().map_err(io::Error::other)?;
-        if let Some(attachment) = &mut *guard {
+        if let Some(attachment) = guard.as_mut().filter(|attachment| attachment.pause_end.is_none()) {
             match attachment.binding.write_label(&label) {
                 Ok(()) if label.incarnations == self.label.get_label().incarnations => {
                     attachment.label_change_time.get_or_insert_with(Instant::now);

@@ -27,7 +27,7 @@ impl Engine {
 
     pub fn flush_batches(&self, batches: &[&WrittenBatch]) -> io::Result<()> {
         let Some(counter) = batches.last().map(|last| last.batch.header.counter) else { return Ok(()) };
-        if !self.journal_batches(batches)? {
+        if !self.journal_batches(batches, counter)? {
             self.destager.add_batches(batches, 0);
             self.destage_batches(counter)?;
         }

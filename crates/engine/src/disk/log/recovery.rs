@@ -146,13 +146,21 @@ pub fn has_batch(directory: &dyn Directory, checkpoint: &Checkpoint, counter: u6
         || checkpoint.counter + reader.read_headers(checkpoint)?.len() as u64 >= counter)
 }
 
+/// The counters at the end of the log.
+pub struct LogEnd {
+    /// Of the last whole batch
+    pub counter: u64,
+    /// Of the last batch that the disk is known to have flushed
+    pub durable_counter: u64,
+}
+
 /// Passes each whole batch after `checkpoint` to `apply_batch`.
 pub fn replay_log(
     directory: &dyn Directory,
     damage: &DamageLog,
     checkpoint: &Checkpoint,
     mut apply_batch: impl FnMut(Batch) -> io::Result<()>,
-) -> Result<(), OpenError> {
+) -> Result<LogEnd, OpenError> {
     let reader = LogReader { directory, damage, nonce: checkpoint.nonce };
     let headers = reader.read_headers(checkpoint)?;
     let scan_start = headers.last().map_or(checkpoint.position, |(position, _)| *position);
@@ -184,7 +192,7 @@ pub fn replay_log(
             "dropped torn batches at the end of the log"
         );
     }
-    Ok(())
+    Ok(LogEnd { counter, durable_counter: durable_counter.max(checkpoint.counter) })
 }
 
 /// Deletes the segments from the positions of `checkpoint` on. They have no row in the index, so nothing

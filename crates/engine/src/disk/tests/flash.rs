@@ -168,7 +168,7 @@ fn a_crashed_target_refuses_any_other_flash_and_still_opens_with_its_own() {
 
 /// With a bypass, the journal has a gap. Without one it still lacks what compaction has written since the copy.
 #[test]
-fn an_older_copy_of_the_disk_from_the_same_start_ignores_the_journal() {
+fn an_older_copy_of_the_disk_from_the_same_start_refuses_the_journal() {
     for (length, has_gap) in [(50_000, true), (1000, false)] {
         let (disk, _flash, store) = create_store();
         write_range(&store, REPLICA, 1, 0..1000);
@@ -177,11 +177,87 @@ fn an_older_copy_of_the_disk_from_the_same_start_ignores_the_journal() {
         write_range(&store, REPLICA, 2, 0..length);
         store.engine.destage_batches(u64::MAX).unwrap();
         write_range(&store, REPLICA, 3, 0..1000);
-        let reopened = recover_with_flash(&older_copy, &disk.copy_disk().connect_flash())
+        let flash = disk.copy_disk().connect_flash();
+        assert!(matches!(recover_with_flash(&older_copy, &flash), Err(OpenError::MissingFlash(_))));
+        older_copy.open_directory().remove_file(MARKER_NAME).unwrap();
+        let reopened = recover_with_flash(&older_copy, &flash)
             .unwrap_or_else(|error| panic!("has_gap={has_gap}: {error}"));
         let actual = (count_entries(&reopened), reopened.get_identity().durable_counter);
         assert_eq!(actual, (1, expected_counter), "has_gap={has_gap}");
     }
+}
+
+#[test]
+fn a_damaged_or_zeroed_block_on_flash_refuses_the_start_or_loses_no_change() {
+    let (disk, _flash, store) = create_store();
+    (1..=3).for_each(|sequence| write_range(&store, REPLICA, sequence, 0..6000));
+    let label = DiskLabel { last_epoch: Epoch(5), ..DiskLabel::default() };
+    store.write_label(label.clone()).unwrap();
+    let journal_bytes = store.get_flash_status().unwrap().pending_bytes;
+    let mut cases =
+        vec![("label", 0..8192), ("identity", 0..8192), ("label", 0..4096), ("identity", 0..4096)];
+    for offset in (0..journal_bytes).step_by(4096) {
+        cases.extend([("journal", offset + 9..offset + 10), ("journal", offset..journal_bytes)]);
+    }
+    for (name, range) in cases {
+        let crashed = lose_power(&disk);
+        let flash = crashed.connect_flash();
+        let file = flash.open_directory().create_file(name).unwrap();
+        let original = file.read_bytes(range.start, (range.end - range.start) as usize).unwrap();
+        let damaged = if original.len() == 1 { vec![!original[0]] } else { vec![0; original.len()] };
+        file.write_bytes(range.start, &damaged).unwrap();
+        let reopened = recover_with_flash(&crashed, &flash).unwrap_or_else(|error| {
+            assert!(matches!(error, OpenError::MissingFlash(_)), "{name} {range:?}: {error}");
+            file.write_bytes(range.start, &original).unwrap();
+            recover_with_flash(&crashed, &flash).unwrap()
+        });
+        assert_eq!((count_entries(&reopened), reopened.get_label()), (3, label.clone()), "{name} {range:?}");
+    }
+}
+
+#[test]
+fn a_flash_device_from_before_the_last_flush_of_the_disk_refuses_the_start() {
+    for length in [1000, 50_000] {
+        let (disk, _flash, store) = create_store();
+        write_range(&store, REPLICA, 1, 0..1000);
+        let older_flash = disk.copy_disk().connect_flash();
+        write_range(&store, REPLICA, 2, 0..length);
+        store.engine.write_checkpoint().unwrap();
+        write_range(&store, REPLICA, 3, 0..1000);
+        let crashed = lose_power(&disk);
+        assert!(matches!(recover_with_flash(&crashed, &older_flash), Err(OpenError::MissingFlash(_))));
+        assert_eq!(count_entries(&recover_with_flash(&crashed, &crashed.connect_flash()).unwrap()), 3);
+    }
+}
+
+#[test]
+fn a_target_needs_no_flash_while_it_bypasses_a_slow_device_and_then_uses_it_again() {
+    let (disk, flash, store) = create_store();
+    *store.engine.disk_costs.lock() = DiskCosts { append_latency: Duration::ZERO, ..DISK_COSTS };
+    let mut sequence = 0;
+    let mut write_entry = || {
+        sequence += 1;
+        write_range(&store, REPLICA, sequence, 0..1000);
+        sequence
+    };
+    wait_until("the flash is bypassed", || {
+        thread::scope(|scope| {
+            let _gate = flash.flush_gate.write();
+            scope.spawn(&mut write_entry);
+            thread::sleep(Duration::from_millis(20));
+        });
+        !has_marker(&disk)
+    });
+    *store.engine.disk_costs.lock() = DISK_COSTS;
+    wait_until("the flash is used again", || {
+        let expected_count = write_entry();
+        let crashed = lose_power(&disk);
+        assert_eq!(
+            count_entries(&recover_with_flash(&crashed, &crashed.connect_flash()).unwrap()),
+            expected_count
+        );
+        store.get_flash_status().unwrap().pending_bytes > 0 && has_marker(&disk)
+    });
 }
 
 #[test]
