@@ -329,8 +329,8 @@ impl Filesystem for Dispatcher {
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        run!(self, request, reply, |file_system, _| {
-            file_system.sync(handle).await?;
+        run!(self, request, reply, |file_system, caller| {
+            file_system.sync(caller, handle).await?;
             file_system.check_aborted_writes(handle)
         });
     }

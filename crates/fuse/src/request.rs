@@ -43,6 +43,8 @@ struct RunningRequest {
     defers_cancellation: AtomicBool,
     /// The file, the descriptor table and the thread of a direct write.
     write: OnceLock<(INodeNo, LockOwner, Thread)>,
+    /// See [`Caller::drop_after_reply`].
+    held_values: Mutex<Vec<Box<dyn Send>>>,
     reply: SetOnce<()>,
 }
 
@@ -79,11 +81,7 @@ impl Caller {
 
     /// Keeps `value` until the reply, after which the kernel cannot resend the request.
     pub(crate) fn drop_after_reply(&self, value: impl Send + 'static) {
-        let request = self.request.clone();
-        tokio::spawn(async move {
-            request.reply.wait().await;
-            drop(value);
-        });
+        self.request.held_values.lock().push(Box::new(value));
     }
 
     pub(crate) fn is_interrupted(&self) -> bool {
@@ -331,6 +329,7 @@ impl RequestRunner {
             reply.respond(result.unwrap_or(Err(Errno::EINTR)));
             // Until now, the kernel could have resent the request.
             drop(journal);
+            caller.request.held_values.lock().clear();
             accounting.end_request(class, start_time);
             requests.lock().remove(&id);
             _ = caller.request.reply.set(());

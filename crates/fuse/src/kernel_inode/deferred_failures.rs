@@ -12,6 +12,7 @@ use stripefs_client::FileId;
 use stripefs_handover::{Persistent, Record, RecordKind, Store, StoreError};
 
 use super::{KernelInode, Result};
+use crate::request::Caller;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct DeferredFailure {
@@ -39,8 +40,10 @@ impl KernelInode {
         });
     }
 
-    /// Reports each failure once.
-    pub(crate) fn take_deferred_failure(&self) -> Result<()> {
-        FAILURES.lock().remove(&self.file).map_or(Ok(()), |_| Err(Errno::EIO))
+    /// Reports each failure once. Its record lasts until `caller` has the reply, so that a resent request fails too.
+    pub(crate) fn take_deferred_failure(&self, caller: &Caller) -> Result<()> {
+        let Some(record) = FAILURES.lock().remove(&self.file) else { return Ok(()) };
+        caller.drop_after_reply(record);
+        Err(Errno::EIO)
     }
 }

@@ -23,6 +23,7 @@ use super::page_copies::{get_boot_time, list_changes};
 use super::{KernelInode, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
+use crate::request::Caller;
 
 /// Bounds the time from the reply for one page to the request for the next, within one invalidation.
 const SERIAL_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
@@ -349,14 +350,14 @@ impl KernelInode {
     }
 
     /// Waits until the answered write-backs are stored and recalled, and reports the failures that `file` has seen.
-    pub(crate) async fn sync_write_backs(&self, file: &File) -> Result<()> {
+    pub(crate) async fn sync_write_backs(&self, caller: &Caller, file: &File) -> Result<()> {
         self.wait_for_deferred_pages(WHOLE_FILE).await;
         let finished_count = {
             let write_backs = &mut self.pages.lock().write_backs;
             write_backs.last_single_page = None;
             write_backs.started_count - write_backs.running_count as u64
         };
-        file.sync_data().await.map_err(to_errno).inspect_err(|_| _ = self.take_deferred_failure())?;
+        file.sync_data().await.map_err(to_errno).inspect_err(|_| _ = self.take_deferred_failure(caller))?;
         let mut pages = self.pages.lock();
         if pages.write_backs.started_count == finished_count {
             pages.persistent_state.clear_unrecalled_range(&self.context.store);

@@ -135,12 +135,12 @@ impl FileSystem {
 
     /// Every write is durable when it returns, so this only waits until other mounts have dropped the pages that
     /// write-backs have changed, and reports earlier failures.
-    pub(crate) async fn sync(&self, handle: FileHandle) -> Result<()> {
+    pub(crate) async fn sync(&self, caller: &Caller, handle: FileHandle) -> Result<()> {
         let open_file = self.files.get(handle)?;
         let _request = open_file.inode.begin_locked_request(LockHolder::Other);
         open_file.inode.wait_for_own_syncs().await;
-        open_file.inode.sync_write_backs(&open_file.file).await?;
-        open_file.inode.take_deferred_failure()
+        open_file.inode.sync_write_backs(caller, &open_file.file).await?;
+        open_file.inode.take_deferred_failure(caller)
     }
 
     pub(crate) async fn allocate(

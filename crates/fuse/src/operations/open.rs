@@ -221,7 +221,7 @@ impl FileSystem {
                 result?;
             }
         }
-        open_file.inode.sync_write_backs(&open_file.file).await
+        open_file.inode.sync_write_backs(caller, &open_file.file).await
     }
 
     /// Returns what must precede [`Self::release`], because deferred pages need the handle, its locks and the lease.

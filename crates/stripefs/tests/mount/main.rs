@@ -32,6 +32,7 @@ mod page_reads;
 mod permissions;
 mod posix;
 mod quota;
+mod reply_trap;
 mod ring;
 mod security;
 mod support;

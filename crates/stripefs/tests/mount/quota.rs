@@ -368,6 +368,25 @@ fn fsync_reports_a_failed_write_back_after_the_kernel_has_evicted_the_inode() {
 }
 
 #[test]
+fn fsync_reports_a_failed_write_back_if_the_worker_dies_before_its_reply() {
+    crate::workers::run_with_cluster("defaults", |cluster| {
+        let (file, mapping) = map_file_at_full_quota(cluster);
+        flock(&file, FlockOperation::LockExclusive).unwrap();
+        drop(file);
+        (0..4096).for_each(|offset| mapping.store_byte(offset, 1));
+        drop(mapping);
+        // This waits for the handle's release, so no open handle has seen the failure.
+        flock(cluster.open_file(1, "file"), FlockOperation::LockExclusive).unwrap();
+        let file = cluster.open_file(0, "file");
+        let result = crate::reply_trap::kill_worker_before_reply(cluster, libc::EIO, || file.sync_all());
+        // Before Linux 6.9 the kernel aborts the call, and the next one reports the failure.
+        let is_aborted = result.as_ref().is_err_and(|error| error.raw_os_error() == Some(libc::ECONNABORTED));
+        assert_eq!(get_errno(if is_aborted { file.sync_all() } else { result }), libc::EIO);
+        file.sync_all().unwrap();
+    });
+}
+
+#[test]
 fn close_that_reports_a_failed_write_back_releases_the_locks() {
     crate::workers::run_with_cluster("defaults", |cluster| {
         let (file, mapping) = map_file_at_full_quota(cluster);
