@@ -13,12 +13,14 @@ use crate::command::saved_history::replace_history;
 use crate::command::shard::update_groups;
 use crate::command::timeline::has_timeline;
 use crate::record::archive::{ArchiveEntries, remove_unreferenced_copies};
+use crate::restore::is_shard_retained;
 
 /// What the indexes hold about one file.
 #[derive(Default)]
 struct IndexEntries {
     /// The value tells whether the deletion waits for older layout locks, as after a migration.
     replicas: BTreeMap<(TargetId, ReplicaId), bool>,
+    shard_replicas: BTreeSet<ReplicaId>,
     healthy_members: BTreeSet<(TargetId, ReplicaId)>,
     /// The objects that may have a saved history.
     unsettled_objects: BTreeSet<ObjectId>,
@@ -67,8 +69,10 @@ impl IndexEntries {
     fn add_groups(&mut self, record: &FileRecord) {
         let get_key = |location: &ShardLocation| (location.target, location.replica);
         for group in &record.striping.groups {
-            let locations = group.shards.iter().flat_map(ShardRecord::list_locations);
-            self.replicas.extend(locations.map(|location| (get_key(&location), true)));
+            for location in group.shards.iter().flat_map(ShardRecord::list_locations) {
+                self.shard_replicas.insert(location.replica);
+                self.replicas.insert(get_key(&location), true);
+            }
             if group.is_frozen && !record.are_frozen_objects_read() {
                 continue;
             }
@@ -200,7 +204,7 @@ impl<'a> FileUpdate<'a> {
     }
 
     /// Queues each replica that the record no longer references for deletion.
-    fn update_indexes(self, current: &IndexEntries, may_have_locks: bool) -> Result<(), StoreError> {
+    fn update_indexes(self, current: &IndexEntries, is_file_kept: bool) -> Result<(), StoreError> {
         let Self { transaction, file, record, mut counters, previous, .. } = self;
         current.archive.update_indexes(transaction, file, &previous.archive)?;
         for &object in previous.unsettled_objects.difference(&current.unsettled_objects) {
@@ -214,12 +218,18 @@ impl<'a> FileUpdate<'a> {
         let mut deletion_epoch = None;
         for (&(target, replica), &is_leaving) in &previous.replicas {
             if !current.replicas.contains_key(&(target, replica)) {
-                let epoch = *deletion_epoch.get_or_insert_with(|| counters.allocate_epoch());
-                let swap = (is_leaving && may_have_locks).then_some((file, record.generation));
                 TARGET_REPLICAS.delete_row(transaction, &(target, (file, replica)));
+                deltas.entry(target).or_default().0 -= 1;
+                if is_file_kept
+                    && previous.shard_replicas.contains(&replica)
+                    && is_shard_retained(transaction, record.generation, replica)?
+                {
+                    continue;
+                }
+                let epoch = *deletion_epoch.get_or_insert_with(|| counters.allocate_epoch());
+                let swap = (is_leaving && is_file_kept).then_some((file, record.generation));
                 RETIRED_REPLICAS.put_row(transaction, &(target, replica), &RetiredReplica { epoch, swap });
                 counters.retired_replica_count += 1;
-                deltas.entry(target).or_default().0 -= 1;
             }
         }
         for &(target, _) in current.healthy_members.difference(&previous.healthy_members) {

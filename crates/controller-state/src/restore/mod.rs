@@ -10,6 +10,7 @@ mod file;
 mod loss;
 mod membership;
 mod objects;
+mod retention;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,7 @@ pub use evidence::{FileEvidence, FoundCopy, HighestIds};
 pub use file::restore_file;
 pub use loss::{RestoredDisks, TierLoss};
 pub use membership::{AbsentServers, ServerReport, find_newest_membership, restore_membership};
+pub(crate) use retention::is_shard_retained;
 
 /// A month of 25,000 allocations a second. A restore skips up to twice as many IDs, so that two restores differ.
 pub const MIN_SKIPPED_ID_COUNT: u64 = 1 << 36;

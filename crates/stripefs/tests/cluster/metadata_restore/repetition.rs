@@ -174,3 +174,30 @@ fn the_directories_of_another_restore_are_a_rollback() {
         String::from_utf8_lossy(&output.stdout).contains("METADATA_ROLLED_BACK")
     });
 }
+
+#[test]
+fn a_repack_after_a_doubtful_restore_keeps_the_shards_that_absent_replicas_refer_to() {
+    let (cluster, mut model) = (&TestCluster::start(4, 1), Model::default());
+    model.create_file(cluster, "file", "-c 1 --data-count 2 --parity-count 1", 8 * MIB);
+    let peer = cluster.list_object_servers("file").remove(0).pop_first().unwrap() as usize;
+    // This server has no shard, so each codeword lacks at most one fragment without it and `peer`.
+    cluster.add_servers(1, &Default::default()).unwrap();
+    cluster.run_command("metadata backup backups");
+    let stale_servers = (0..4).filter(|server| *server != peer);
+    cluster.kill_nodes(&Vec::from_iter(stale_servers.clone().map(NodeName::for_storage))).unwrap();
+    model.write_range(cluster, "file", 1, KIB);
+
+    let list_shards = |path: &Path| {
+        cluster.query_json(&format!("getstripe {}", path.display()))["groups"][0]["shards"].clone()
+    };
+    let arguments = format!("backups --lost storage-{peer},storage-4");
+    let report = cluster.restore_metadata(&arguments, stale_servers, 3);
+    let path = model.get_path(cluster, &report, "file");
+    wait_until("a repack has dropped the group of four shards", || {
+        list_items(&list_shards(&path)).count() == 3
+    });
+    cluster.wait_until_quiescent();
+
+    let report = cluster.restore_metadata("backups", 0..5, 3);
+    assert_content(&File::open(model.get_path(cluster, &report, "file")).unwrap(), &model.0["file"].1);
+}
