@@ -293,8 +293,14 @@ pub(super) fn select_branch<'a>(
     // A restore since the start of this branch has not continued it, and an unlink may have deleted the history that it chose.
     let was_rejected =
         !is_chosen && is_replaced && branch - backup.generation.get_branch() < disks.earlier_restore_count;
+    // The branch lacks the writes of the returned replicas, which may be only in their tails.
+    let has_rejected_fork = !is_start_generation(original.record.generation)
+        && find_objects(&original.components, evidence)
+            .iter()
+            .any(|object| has_stale_history(object, branch));
     // Nothing proves that the objects of the branch have that truncate.
     let has_diverged = was_rejected
+        || has_rejected_fork
         || has_conflict
         || later_truncate.is_some()
         || has_missed_copy

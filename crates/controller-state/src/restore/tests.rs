@@ -621,7 +621,12 @@ fn a_returned_write_set_whose_writes_are_only_in_its_tails_has_forked() {
         inventory.activated_epoch = Epoch(2 * MIN_SKIPPED_ID_COUNT);
         inventory.committed = create_prefix(&[1, 2 * MIN_SKIPPED_ID_COUNT]);
     });
-    assert_eq!(restore_primaries(evidence, 0), (FileOutcome::Rebuilt, vec![2, 6]));
+    assert_eq!(restore_primaries(evidence.clone(), 0), (FileOutcome::Rebuilt, vec![2, 6]));
+
+    // Without their fragments, the file keeps the stale history and is listed.
+    let extent = ExtentVersion { range: 0..10, sequence: Sequence(1) };
+    evidence.undecodable_extents.extend([2, 3].map(|id| (ReplicaId(id), vec![extent.clone()])));
+    assert_eq!(restore_primaries(evidence, 0), (FileOutcome::Outdated, vec![4, 6]));
 }
 
 #[test]
