@@ -14,6 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
+from rotation import Rotation
+
 BENCH_DIRECTORY = Path(__file__).resolve().parent.parent
 MOUNT_COUNT = 4
 CASE_TIMEOUT_S = 600
@@ -32,8 +34,11 @@ CASES = {
     "single-8k": "--processes 1 --transfer-size 8K --duration 5",
     "drain-1m": "--processes 512 --transfer-size 1M --start-percent 25",
     "drain-47008": "--processes 512 --transfer-size 47008 --start-percent 25",
-    "drain-overwrite": "--processes 512 --transfer-size 1M",
+    "drain-overwrite": "--processes 512 --transfer-size 1M --no-pass-fsync",
+    "drain-overwrite-fsync": "--processes 512 --transfer-size 1M",
 }
+# They move the files of earlier cases, and nothing else runs.
+EVACUATION_CASES = ("drain-idle", "lost-disk")
 
 
 def run_command(*arguments: object) -> str:
@@ -55,8 +60,11 @@ class Benchmark:
         self.options = options
         self.cleanup = cleanup
         self.root: Path = options.state_directory.resolve()
-        self.cluster = self.root / "c"
+        self.cluster: Path = self.root / "c"
         self.adapter = BENCH_DIRECTORY / "adapter"
+        binary = os.environ.setdefault("STRIPEFS_BINARY", str(BENCH_DIRECTORY.parent / "target/release/stripefs"))
+        self.command = [binary, "--cluster", str(self.cluster)]
+        self.mounts = [self.cluster / f"mnt/{index}" for index in range(MOUNT_COUNT)]
 
     def build_programs(self) -> None:
         flags = run_command("pkg-config", "--cflags", "--libs", "fuse3").split()
@@ -85,29 +93,33 @@ class Benchmark:
         link.symlink_to(device)
         return link
 
+    def get_target_directory(self, index: int) -> Path:
+        server_index, target_index = divmod(index, self.options.targets)
+        return self.cluster / f"nodes/storage-{server_index}/data/{target_index}"
+
     def move_target_to_disk(self, index: int) -> None:
-        device, target = self.start_disk(index), self.cluster / f"nodes/storage-{index}/data"
+        device, target = self.start_disk(index), self.get_target_directory(index)
         run_command(*MKFS_COMMANDS[self.options.file_system], device)
         content = target.rename(self.root / f"data-{index}")
         run_command("mount", "--mkdir", "-o", "noatime", device, target)
         self.cleanup.callback(subprocess.call, ["umount", target])
         run_command("cp", "-aT", content, target)
         run_command("sync", "-f", target)
-        if self.options.flash_mib:
+        if self.options.flash_mib and index % self.options.targets == 0:
             flash_directory = self.root / f"flash-{index}"
             flash_directory.mkdir()
             keys = f'flash_directory = "{flash_directory}"\nflash_capacity_bytes = {self.options.flash_mib << 20}\n'
-            path = target.with_name("stripefs.toml")
+            path = target.parent.with_name("stripefs.toml")
             path.write_text(path.read_text().replace("[server]\n", f"[server]\n{keys}"))
 
     def start_stripefs(self) -> None:
-        binary = os.environ.setdefault("STRIPEFS_BINARY", str(BENCH_DIRECTORY.parent / "target/release/stripefs"))
-        command = [binary, "--cluster", str(self.cluster), "cluster"]
+        command, options = [*self.command, "cluster"], self.options
+        flags = ["--servers", options.servers, "--targets", options.targets, "--mounts", MOUNT_COUNT]
         # `cluster up` creates the targets, so those of the stopped cluster are moved to the disks.
-        run_command(*command, "up", "--servers", self.options.servers, "--mounts", MOUNT_COUNT)
+        run_command(*command, "up", *flags)
         run_command(*command, "down")
-        with ThreadPoolExecutor(self.options.servers) as pool:
-            list(pool.map(self.move_target_to_disk, range(self.options.servers)))
+        with ThreadPoolExecutor(options.servers * options.targets) as pool:
+            list(pool.map(self.move_target_to_disk, range(options.servers * options.targets)))
         self.cleanup.callback(run_command, *command, "down")
         run_command(*command, "up")
 
@@ -125,11 +137,45 @@ class Benchmark:
         self.cleanup.callback(run_command, self.adapter, "down", self.cluster)
         run_command(self.adapter, "up", self.cluster, self.options.servers, MOUNT_COUNT)
 
+    def get_evict_command(self) -> str:
+        return (
+            f"find {self.cluster}/nodes/storage-*/data -type f -size +1M -exec dd if={{}} iflag=nocache count=0 status=none ';'"
+        )
+
+    def run_evacuation(self, case: str) -> dict[str, object]:
+        """Drains the last server, or replaces its last disk by an empty one."""
+        server = f"storage-{self.options.servers - 1}"
+        run_command(*self.command, "wait", "--quiescent")
+        subprocess.check_call(self.get_evict_command(), shell=True)
+        targets = json.loads(run_command(*self.command, "status", "--json"))["servers"]
+        targets = next(entry["targets"] for entry in targets if entry["name"] == server)
+        if case == "lost-disk":
+            run_command(*self.command, "cluster", "kill", server)
+            directory = self.get_target_directory(self.options.servers * self.options.targets - 1)
+            run_command("find", directory, "-mindepth", 1, "-delete")
+            targets = targets[-1:]
+        shutil.copytree(self.root / "counters", self.root / "before-write", dirs_exist_ok=True)
+        start_time = time.monotonic()
+        if case == "lost-disk":
+            run_command(*self.command, "cluster", "start", server)
+            run_command(*self.command, "wait", "--timeout", CASE_TIMEOUT_S)
+        else:
+            run_command(*self.command, "server", "drain", "--wait", server)
+        return {
+            "exit_status": 0,
+            "duration_s": round(time.monotonic() - start_time, 1),
+            "moved_mib": sum(target["stored_bytes"] for target in targets) >> 20,
+            "disks": subtract_counters(self.root / "counters", self.root / "before-write"),
+        }
+
     def run_case(self, case: str, file_name: str) -> dict[str, object]:
         root = self.root
+        if case in EVACUATION_CASES:
+            return self.run_evacuation(case)
+        if case == "rotation":
+            return Rotation(self.mounts, self.options.fill_percent).run_jobs(lambda: read_counters(root / "counters")[2:4])
         evict_command = (
-            f"cp -rT {root}/counters {root}/after-write; find {self.cluster}/nodes/storage-*/data -type f -size +1M "
-            f"-exec dd if={{}} iflag=nocache count=0 status=none ';'; cp -rT {root}/counters {root}/before-read"
+            f"cp -rT {root}/counters {root}/after-write; {self.get_evict_command()}; cp -rT {root}/counters {root}/before-read"
         )
         arguments = ["timeout", "--kill-after=5", str(CASE_TIMEOUT_S), str(root / "checkpoint"), "--file", file_name]
         arguments += ["--keep", "--mpi-order", "--pattern", "strided", "--before-read", evict_command]
@@ -137,7 +183,7 @@ class Benchmark:
         if case.startswith("drain"):
             server_count = self.options.servers
             arguments += ["--during", f"exec {self.adapter} drain {self.cluster} {server_count - 2} {server_count - 1}"]
-        arguments += [str(self.cluster / f"mnt/{index}") for index in range(MOUNT_COUNT)]
+        arguments += map(str, self.mounts)
         shutil.copytree(root / "counters", root / "before-write", dirs_exist_ok=True)
         # A blocked rank would keep a pipe open.
         with tempfile.TemporaryFile("w+", errors="replace") as output_file:
@@ -174,12 +220,15 @@ class Benchmark:
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("state_directory", type=Path, help="a new directory on tmpfs, which is deleted at the end")
-    parser.add_argument("cases", nargs="+", choices=CASES, help="they share one cluster, so only the last may drain")
+    cases = [*CASES, *EVACUATION_CASES, "rotation"]
+    parser.add_argument("cases", nargs="+", choices=cases, help="they share one cluster, so only the last may drain")
     parser.add_argument("--system", choices=["stripefs", "ceph"], default="stripefs", help="the system under test")
     parser.add_argument("--model", choices=["fifo", "reordering"], default="fifo", help="the disks' timing")
     parser.add_argument("--file-system", choices=MKFS_COMMANDS, default="xfs", help="on each disk; Ceph uses none")
     parser.add_argument("--flash-mib", type=int, default=0, help="the flash of each server, in state_directory")
-    parser.add_argument("--servers", type=int, default=8, help="each has one disk")
+    parser.add_argument("--servers", type=int, default=8, help="the number of storage servers")
+    parser.add_argument("--targets", type=int, default=1, help="the disks of each server; Ceph has one")
+    parser.add_argument("--fill-percent", type=int, default=85, help="of the pool in the case rotation")
     parser.add_argument("--total-size", default="8G", help="of each case's file")
     parser.add_argument("--log-directory", type=Path, help="gets the nodes' logs")
     options = parser.parse_args()
