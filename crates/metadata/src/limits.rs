@@ -1,6 +1,7 @@
 //! Size and count limits, checked before a request reaches the log or the leader's memory.
 
 use stripefs_layout::{Placement, Striping};
+use stripefs_protocol::import::UpdateImport;
 use stripefs_protocol::metadata::*;
 
 pub(crate) const MAX_REQUEST_SIZE: usize = 8 << 20;
@@ -9,8 +10,10 @@ pub(crate) const MAX_LAYOUT_LOCK_COUNT: usize = 1 << 18;
 pub(crate) const MAX_GROUP_COUNT: usize = 65_536;
 /// For host, server, pool and failure domain names.
 const MAX_LABEL_LENGTH: usize = 255;
-/// Linux's `PATH_MAX`, with each byte replaced by U+FFFD.
-const MAX_MOUNT_POINT_LENGTH: usize = 3 * 4096;
+/// Linux's `PATH_MAX`.
+const MAX_PATH_LENGTH: usize = 4096;
+/// Each byte may be replaced by U+FFFD.
+const MAX_MOUNT_POINT_LENGTH: usize = 3 * MAX_PATH_LENGTH;
 const MAX_MIGRATION_OFFSET: usize = 1_000_000;
 /// Keeps the sums of allowances from overflowing.
 const MAX_ALLOWANCE_BYTES: usize = 1 << 40;
@@ -57,8 +60,19 @@ fn check_leased_change(request: &ChangeLeasedFiles) -> Result {
     }
 }
 
+fn check_import_update(request: &UpdateImport) -> Result {
+    let name_count = request.entries.len() + request.removed_names.len();
+    check_limit("name count", name_count, UpdateImport::MAX_NAME_COUNT)?;
+    check_limit("path length", request.path.len(), MAX_PATH_LENGTH)?;
+    request.entries.iter().try_for_each(|entry| check_new_file(&entry.name, &entry.inode.kind))
+}
+
 fn check_create(request: &Create) -> Result {
-    check_name(&request.name).and(match &request.new_file {
+    check_new_file(&request.name, &request.new_file)
+}
+
+fn check_new_file(name: &Name, new_file: &NewFile) -> Result {
+    check_name(name).and(match new_file {
         NewFile::Regular { striping } => check_striping(striping.as_ref()),
         NewFile::SymbolicLink { target } => {
             check_length(target.len(), MAX_SYMBOLIC_LINK_LENGTH, FileError::NameTooLong)
@@ -172,6 +186,9 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         Server(ServerRequest::ReportProblems(request)) => {
             check_limit("report count", request.reports.len(), MAX_LIST_LENGTH)
         }
+        Administration(AdministrationRequest::BeginImport(request)) => check_name(&request.name)
+            .and(check_limit("path length", request.source.root.len(), MAX_PATH_LENGTH)),
+        Administration(AdministrationRequest::UpdateImport(request)) => check_import_update(request),
         Administration(AdministrationRequest::GetPaths(request)) => {
             check_limit("file count", request.files.len(), GetPaths::MAX_FILE_COUNT)
         }

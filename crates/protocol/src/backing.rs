@@ -22,6 +22,7 @@ pub enum BackingSource {
     Objects(FrozenLayout),
     /// With some other storage servers, through which one that does not reach the tier can read the copy.
     Archive(ArchiveCopyId, Vec<SocketAddr>),
+    Import(Box<crate::import::SourceFile>),
 }
 
 /// The objects that a restripe has replaced.

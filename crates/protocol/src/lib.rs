@@ -17,6 +17,7 @@ mod content;
 pub mod defect;
 pub mod flash;
 pub mod history;
+pub mod import;
 pub mod inventory;
 pub mod metadata;
 pub mod object;

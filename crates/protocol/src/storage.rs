@@ -21,6 +21,7 @@ use crate::coding::{
     ShardLoad, SyncShard, SyncStatus,
 };
 use crate::history::{CommittedPrefix, Data, Extent, ObjectAttributes, WriteId, WriteTable};
+use crate::import::ProbeSource;
 use crate::inventory::FileLabel;
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
 use crate::page_lease::{
@@ -86,6 +87,8 @@ define_requests! {
         RecodeObject => RecodeStatus,
         // From clients.
         ListOverwrites => Vec<Overwrite>,
+        // From the controller.
+        ProbeSource => (),
     }
 }
 

@@ -16,7 +16,7 @@ use stripefs_runtime::Runtime;
 
 use crate::StorageOptions;
 use crate::archive::ArchiveCache;
-use crate::backing::FetchWindow;
+use crate::backing::{FetchWindow, ImportLimits};
 use crate::controller_link::ProblemQueue;
 use crate::io_class::{Direction, Link, count_attached_bytes};
 use crate::node_meter::SenderTable;
@@ -43,6 +43,7 @@ pub(crate) struct Node {
     /// For the reads of uploads, which the primaries serve as a program's.
     pub upload_credits: Arc<CreditPool>,
     pub tier_window: Arc<FetchWindow>,
+    pub import_limits: ImportLimits,
 }
 
 /// Returns whether `message` must stay in order with the file data that its primary sends.

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
+use std::sync::Arc;
 use std::time::Duration;
 
 use stripefs_archive::TierOpener;
@@ -9,6 +10,7 @@ use stripefs_layout::MIB;
 use stripefs_protocol::inventory::LearnedSettings;
 use stripefs_protocol::metadata::FinalCounter;
 use stripefs_replication::Defect;
+use stripefs_source_tree::{PosixTree, SourceTree};
 
 #[derive(Clone, Debug)]
 pub struct StorageOptions {
@@ -40,6 +42,8 @@ pub struct StorageOptions {
     /// An overwritten codeword is freed after one to two times this, so that few running reads must start again.
     pub free_delay: Duration,
     pub tier_opener: TierOpener,
+    /// Has the sources of imports.
+    pub source_tree: Arc<dyn SourceTree>,
     /// For testing the checkers; see [`Defect`].
     pub defect: Option<Defect>,
     pub page_lease_defect: Option<PageLeaseDefect>,
@@ -75,6 +79,7 @@ impl StorageOptions {
             min_scrub_rate: 16 * MIB,
             free_delay: Duration::from_secs(2),
             tier_opener: TierOpener::default(),
+            source_tree: Arc::new(PosixTree),
             defect: None,
             page_lease_defect: None,
         }

@@ -101,6 +101,7 @@ impl StorageServer {
             problems,
             archive: archive::ArchiveCache::default(),
             tier_window: FetchWindow::new(runtime.clone()),
+            import_limits: crate::backing::ImportLimits::new(runtime.clone()),
         });
         let targets = registration.targets.into_iter().zip(stores);
         let server = Arc::new(Self {
@@ -438,6 +439,12 @@ impl Service for StorageServer {
                 let target = self.targets[call.index as usize % self.targets.len()].id;
                 self.spawn_call::<UploadChunk, _>(target, responder, |target| {
                     archive::upload_chunk(target, call)
+                });
+            }
+            StorageRequest::ProbeSource(call) => {
+                let probe = crate::backing::probe_source(self.node.clone(), call);
+                self.node.runtime.spawn(async move {
+                    responder.respond::<stripefs_protocol::import::ProbeSource>(probe.await)
                 });
             }
             StorageRequest::AccessTier(call) => {

@@ -45,7 +45,9 @@ pub fn apply_change(
         BackingChange::Restripe(restripe) => swap_objects(update, *restripe),
         BackingChange::Restore { components, uses_draining_servers, bandwidth_limit } => {
             check_condition(update.record.is_released(), "the file is not released")?;
-            let intent = MigrationIntent::new(MigrationKind::Restore, bandwidth_limit);
+            let kind =
+                update.record.get_imported_source().map_or(MigrationKind::Restore, |_| MigrationKind::Import);
+            let intent = MigrationIntent::new(kind, bandwidth_limit);
             let id = enqueue_migration(update, intent);
             start_fill(update, id, components, uses_draining_servers)
         }

@@ -114,7 +114,8 @@ impl FileRecord {
             }
             MigrationKind::Restripe { .. }
             | MigrationKind::Repack { cause: RepackCause::Migration, .. }
-            | MigrationKind::Restore => Operation::Restripe,
+            | MigrationKind::Restore
+            | MigrationKind::Import => Operation::Restripe,
             MigrationKind::Repack { .. } => Operation::Repack,
             MigrationKind::Job(ArchiveJob::Archive(_)) => Operation::Archive,
             MigrationKind::Job(ArchiveJob::Release) if self.is_recoverable() => Operation::Recovery,
@@ -133,8 +134,7 @@ impl FileRecord {
             None => Activity::Copy,
             Some(_) => Activity::Activation,
         });
-        let fill =
-            self.get_fill().map(|_| self.get_backing_copy().map_or(Activity::Fill, |_| Activity::Restore));
+        let fill = self.get_fill().map(|_| self.get_restore().map_or(Activity::Fill, |_| Activity::Restore));
         let freeze = self.get_freeze_generation().map(|_| Activity::Freeze);
         [Some(Activity::Idle), migration, fill, freeze, self.get_recode().map(|_| Activity::Rewrite)]
             .into_iter()

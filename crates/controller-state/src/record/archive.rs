@@ -77,17 +77,22 @@ impl FileRecord {
     pub fn get_backing_copy(&self) -> Option<ArchiveCopyId> {
         match self.backing.as_ref()?.source {
             SourceRecord::Archive(copy) => Some(copy),
-            SourceRecord::Objects { .. } => None,
+            SourceRecord::Objects { .. } | SourceRecord::Import(_) => None,
         }
     }
 
+    /// Returns whether the backing is outside the storage servers.
+    pub fn has_external_backing(&self) -> bool {
+        self.backing.as_ref().is_some_and(|backing| !matches!(backing.source, SourceRecord::Objects { .. }))
+    }
+
     pub fn get_restore(&self) -> Option<&RunningMigration> {
-        self.get_backing_copy().and(self.get_fill())
+        self.get_fill().filter(|_| self.has_external_backing())
     }
 
     /// Returns whether the file's layout has no objects although the file has data.
     pub fn is_released(&self) -> bool {
-        self.get_backing_copy().is_some() && self.get_fill().is_none()
+        self.has_external_backing() && self.get_fill().is_none()
     }
 
     /// Describes a file whose copy is clean, or that has only been truncated since its release.
@@ -168,7 +173,7 @@ impl ArchiveEntries {
         let ArchiveRecord { stored, upload, restore_error } = &record.archive;
         let upload = upload.map(|upload| upload.copy.id);
         let copies = [stored.map(|stored| stored.copy.id), upload, record.get_backing_copy()];
-        let is_released = record.is_released();
+        let is_released = record.is_released() && record.get_backing_copy().is_some();
         let totals = ArchiveTotals {
             archived_file_count: stored.is_some().into(),
             released_file_count: is_released.into(),

@@ -15,6 +15,7 @@ pub enum SourceRecord {
         overflow: Option<(ObjectId, Range<u64>)>,
     },
     Archive(ArchiveCopyId),
+    Import(Box<stripefs_protocol::import::SourceFile>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

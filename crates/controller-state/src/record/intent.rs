@@ -43,6 +43,8 @@ pub enum MigrationKind {
     },
     /// Moves only the replicas that an aborted migration has left outside this placement, which is the file's.
     Return(Placement),
+    /// Like `Restore`, from the source of an import. Nobody waits for its end, so it has the lowest priority.
+    Import,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,7 +84,7 @@ impl MigrationIntent {
             | MigrationKind::Repack { cause: RepackCause::Migration, .. } => MigrationCause::Manual,
             MigrationKind::Repack { .. } => MigrationCause::Repack,
             MigrationKind::Job(_) => MigrationCause::Archive,
-            MigrationKind::Restore => MigrationCause::Restore,
+            MigrationKind::Restore | MigrationKind::Import => MigrationCause::Restore,
         }
     }
 

@@ -5,6 +5,7 @@ mod backing;
 mod damage;
 mod file;
 pub mod freed;
+pub mod import;
 mod intent;
 mod invariants;
 mod label;

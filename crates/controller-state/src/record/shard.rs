@@ -337,7 +337,7 @@ impl FileRecord {
     }
 
     pub fn are_frozen_objects_read(&self) -> bool {
-        self.get_fill().is_some() && self.get_backing_copy().is_none()
+        self.get_fill().is_some() && !self.has_external_backing()
     }
 
     /// Returns the file bytes that the last syncs found in the frozen groups, or the current ones.

@@ -8,6 +8,7 @@ use stripefs_layout::{
     ArchiveCopyId, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ServerId, SessionId, TargetId,
 };
 use stripefs_protocol::archive::ChunkRun;
+use stripefs_protocol::import::ImportId;
 use stripefs_protocol::metadata::RebalanceStatus;
 
 use super::{FileRecord, MigrationRecord, ServerRecord, TargetRecord};
@@ -99,6 +100,10 @@ pub const LAST_BACKUP: Table<(), stripefs_protocol::backup::BackupId> = Table::n
 pub const ABANDONED_COPIES: Table<(), (ArchiveCopyId, ArchiveCopyId)> = Table::new(212);
 /// Has its row once a location of the tier was abandoned, so that a later location may be that one.
 pub const HAS_ABANDONED_TIER: Table<(), ()> = Table::new(221);
+
+/// The files that are backed by the source of each import.
+pub const IMPORTED_FILES: Table<(ImportId, FileId), ()> = Table::new(253);
+pub const IMPORT_PROGRESS: Table<ImportId, super::import::ImportProgress> = Table::new(254);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {

@@ -6,6 +6,7 @@ use stripefs_consensus::{StoreError, Table, Transaction, View};
 use stripefs_layout::{Epoch, FileId, Generation, ObjectId, ReplicaId, TargetId};
 use stripefs_protocol::metadata::{FileError, MetadataError};
 
+use super::import::ImportEntry;
 use super::tables::*;
 use super::{FileRecord, SealState, ShardLocation, ShardRecord};
 use crate::UpdateError;
@@ -33,6 +34,7 @@ struct IndexEntries {
     is_pending: bool,
     is_damaged: bool,
     archive: ArchiveEntries,
+    import: ImportEntry,
 }
 
 impl IndexEntries {
@@ -45,6 +47,7 @@ impl IndexEntries {
             is_pending: record.has_outstanding_work(),
             is_damaged: record.is_damaged(),
             archive: ArchiveEntries::new(record),
+            import: ImportEntry::new(record),
             ..Self::default()
         };
         for object in &record.objects {
@@ -207,6 +210,7 @@ impl<'a> FileUpdate<'a> {
     fn update_indexes(self, current: &IndexEntries, is_file_kept: bool) -> Result<(), StoreError> {
         let Self { transaction, file, record, mut counters, previous, .. } = self;
         current.archive.update_indexes(transaction, file, &previous.archive)?;
+        current.import.update_index(transaction, file, previous.import)?;
         for &object in previous.unsettled_objects.difference(&current.unsettled_objects) {
             replace_history(transaction, object, None)?;
         }

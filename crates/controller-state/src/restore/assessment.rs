@@ -118,7 +118,7 @@ impl<'a> Assessment<'a> {
         let copy = NewestCopy::find_copy(record, evidence);
         let copy_state = match &copy {
             Some(copy) => copy.assess_state(record, find_modification_time(record, &objects)),
-            None if record.is_released() => CopyState::Missing,
+            None if record.is_released() && record.get_backing_copy().is_some() => CopyState::Missing,
             None => CopyState::None,
         };
         let mut object_state = assess_objects(&summary, &objects, evidence, &loss);

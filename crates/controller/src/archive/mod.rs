@@ -69,7 +69,7 @@ pub(crate) fn list_relays(cluster: &ClusterMap, object: ObjectId) -> Vec<SocketA
 
 impl Controller {
     /// Returns the names and addresses of the storage servers that send heartbeats.
-    fn list_live_servers(&self) -> Vec<(String, SocketAddr)> {
+    pub(crate) fn list_live_servers(&self) -> Vec<(String, SocketAddr)> {
         let cluster = self.cluster.read();
         let servers = cluster.servers.values().filter(|server| {
             server.is_up && !cluster.is_suspect(server) && server.record.state != ServerState::Removed

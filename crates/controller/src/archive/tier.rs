@@ -96,18 +96,20 @@ impl Controller {
         let create_probe = |writes_marker| ProbeTier { tier: configuration.clone(), writes_marker };
         if may_lack_copies {
             if !writes_marker {
-                self.probe_tier(first, &configuration, create_probe(false)).await?;
+                self.probe_server(first, &configuration.location, create_probe(false)).await?;
             }
             let last_copy = self.read_state(|view, _| ArchiveCounters::load(view))?.last_copy;
             let abandoned = AbandonedCopies { tier_revision: revision, last_copy };
             let call = ProbeReplacementTier { tier: configuration.clone(), abandoned };
-            self.probe_tier(first, &configuration, call).await?;
+            self.probe_server(first, &configuration.location, call).await?;
         } else if writes_marker {
-            self.probe_tier(first, &configuration, create_probe(true)).await?;
+            self.probe_server(first, &configuration.location, create_probe(true)).await?;
         }
         // This also shows that a directory is the same one on all of them.
         try_join_all(
-            servers.iter().map(|server| self.probe_tier(server, &configuration, create_probe(false))),
+            servers
+                .iter()
+                .map(|server| self.probe_server(server, &configuration.location, create_probe(false))),
         )
         .await?;
         let requires_no_copies = writes_marker && !abandons_copies;
@@ -130,10 +132,11 @@ impl Controller {
         Ok(())
     }
 
-    async fn probe_tier<C: Call<Response = (), Error = StorageError>>(
+    /// `resource` names what `call` checks.
+    pub(crate) async fn probe_server<C: Call<Response = (), Error = StorageError>>(
         &self,
         (name, address): &(String, std::net::SocketAddr),
-        tier: &TierConfiguration,
+        resource: &(impl std::fmt::Display + Sync),
         call: C,
     ) -> Result<(), MetadataError> {
         let reply = self.transport.call(*address, Lane::Control, call);
@@ -143,9 +146,6 @@ impl Controller {
             Ok(Err(error)) => error.to_string(),
             Err(error) => error.to_string(),
         };
-        Err(MetadataError::InvalidRequest(format!(
-            "storage server {name:?} cannot use {}: {reason}",
-            tier.location
-        )))
+        Err(MetadataError::InvalidRequest(format!("storage server {name:?} cannot use {resource}: {reason}")))
     }
 }

@@ -1,5 +1,6 @@
 //! The tasks that run for a whole leadership term.
 
+mod imports;
 mod membership_summary;
 mod monitor;
 mod probes;
@@ -40,6 +41,7 @@ pub fn start_tasks(controller: &Arc<Controller>) {
     }
     controller.spawn_task(rebalance::run_rebalances);
     controller.spawn_task(repack::repack_old_files);
+    controller.spawn_task(imports::fill_imports);
     controller.spawn_task(scan::expire_migration_records);
     controller.spawn_monitor(survey::run_surveys(controller.clone()));
     controller.spawn_task(targets::supervise_targets);

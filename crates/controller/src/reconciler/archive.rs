@@ -197,7 +197,7 @@ impl Reconciler {
 
     fn plan_restore_error(&mut self, step: &mut Step) {
         let record = step.record;
-        if record.get_backing_copy().is_none() {
+        if !record.has_external_backing() {
             return;
         }
         let error = self.list_fill_errors(record).find_map(|error| match error? {
@@ -220,7 +220,11 @@ impl Reconciler {
             self.admissions.release_slots(WorkKind::Restore);
             return true;
         };
+        let is_import = record.get_imported_source().is_some();
         let outage = self.list_fill_errors(record).find_map(|error| match error? {
+            StorageError::Archive(ArchiveError::Unavailable(reason)) if is_import => {
+                Some(format!("the source of its import is unavailable: {reason}"))
+            }
             StorageError::Archive(error @ ArchiveError::Unavailable(_)) => Some(error.to_string()),
             _ => None,
         });
@@ -251,7 +255,9 @@ impl Reconciler {
             };
             admissions.request_slots(step, WorkKind::Restore, request);
         }
-        outage.iter().for_each(|reason| step.report_condition(Condition::TierOutage, reason.clone()));
+        if let Some(reason) = outage.as_ref().filter(|_| !is_import) {
+            step.report_condition(Condition::TierOutage, reason.clone());
+        }
         let failure = outage.or(record.archive.restore_error.clone()).map(WaitReason::Retry);
         let wait_reason = pause.or(failure).or(admissions.get_wait_reason(WorkKind::Restore));
         self.status.set_wait_reason(WorkKind::Restore, wait_reason);

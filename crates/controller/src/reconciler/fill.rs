@@ -78,6 +78,7 @@ pub(super) fn describe_backing(step: &Step, object: &ObjectRecord) -> Option<Box
         SourceRecord::Archive(copy) => {
             BackingSource::Archive(*copy, crate::archive::list_relays(step.cluster, object.id))
         }
+        SourceRecord::Import(file) => BackingSource::Import(file.clone()),
         SourceRecord::Objects { layout, overflow } => BackingSource::Objects(FrozenLayout {
             layout: layout.clone(),
             objects: step
@@ -147,7 +148,7 @@ impl Reconciler {
 
     pub(super) fn plan_backing_removal(&mut self, step: &mut Step) {
         let record = step.record;
-        let are_frozen_objects_read = record.get_fill().is_some() && record.get_backing_copy().is_none();
+        let are_frozen_objects_read = record.are_frozen_objects_read();
         if record.get_fill().is_some() && self.list_unfilled_objects(record).is_empty() {
             step.changes.push(FileChange::Backing(BackingChange::FinishFill));
         } else if self.can_finish_map(step) {

@@ -50,7 +50,7 @@ impl Controller {
             let mailbox = self.mailboxes.lock().get(&report.file)?.clone();
             let kind = match report.intent.kind {
                 MigrationKind::Job(_) => WorkKind::Job,
-                MigrationKind::Restore => WorkKind::Restore,
+                MigrationKind::Restore | MigrationKind::Import => WorkKind::Restore,
                 _ => WorkKind::Migration,
             };
             let reasons = &mailbox.status.lock().wait_reasons;

@@ -58,17 +58,20 @@ pub(crate) fn create_root(
     Ok(())
 }
 
-fn get_parent_of_new_name(view: &dyn View, user: &User, parent: FileId, name: &Name) -> Result<Inode> {
+pub(super) fn get_parent_of_new_name(
+    view: &dyn View,
+    user: &User,
+    parent: FileId,
+    name: &Name,
+) -> Result<Inode> {
     let inode = get_searchable_directory(view, user, parent)?;
     let is_new = !is_dot_name(name) && find_entry(view, parent, name)?.is_none();
     require_condition(is_new, FileError::AlreadyExists)?;
     Ok(inode)
 }
 
-fn build_content(request: &Create, parent: &Inode) -> Result<Content> {
-    let is_regular = matches!(request.new_file, NewFile::Regular { .. });
-    require_condition(is_regular || request.open.is_none(), FileError::InvalidArgument)?;
-    Ok(match request.new_file.clone() {
+pub(super) fn build_content(new_file: &NewFile, user: &User, parent: &Inode) -> Result<Content> {
+    Ok(match new_file.clone() {
         NewFile::Regular { .. } => Content::Regular,
         NewFile::Directory => {
             Content::Directory { entry_count: 0, default_striping: parent.get_default_striping() }
@@ -83,7 +86,7 @@ fn build_content(request: &Create, parent: &Inode) -> Result<Content> {
         }
         NewFile::Special { kind: kind @ (FileKind::CharacterDevice | FileKind::BlockDevice), device } => {
             let is_whiteout = kind == FileKind::CharacterDevice && device == 0;
-            require_condition(is_whiteout || is_root(&request.user), FileError::NotPermitted)?;
+            require_condition(is_whiteout || is_root(user), FileError::NotPermitted)?;
             Content::Special { kind, device }
         }
         NewFile::Special { .. } => return Err(FileError::InvalidArgument.into()),
@@ -98,7 +101,9 @@ pub(crate) fn create_file(
     let Create { user, name, .. } = request;
     let parent = get_parent_of_new_name(transaction, user, request.parent, name)?;
     parent.check_permission(user, WRITE | EXECUTE)?;
-    let content = build_content(request, &parent)?;
+    let is_regular = matches!(request.new_file, NewFile::Regular { .. });
+    require_condition(is_regular || request.open.is_none(), FileError::InvalidArgument)?;
+    let content = build_content(&request.new_file, user, &parent)?;
     let gid = if parent.mode & SET_GID != 0 { parent.gid } else { user.gid };
     let mut inode = allocate_inode(transaction, content, (user.uid, gid), request.mode.get_mode(), now)?;
     match inode.get_kind() {

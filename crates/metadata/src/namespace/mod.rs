@@ -9,6 +9,8 @@ mod create;
 pub(crate) mod directory;
 mod extended_attributes;
 mod find;
+pub(crate) mod import_entries;
+pub(crate) mod imports;
 pub(crate) mod inode;
 mod lease_queries;
 pub(crate) mod lost_files;

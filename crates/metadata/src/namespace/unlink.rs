@@ -55,7 +55,7 @@ pub(super) fn unlink_entry(
     Ok((!has_name).then_some(inode.file))
 }
 
-fn delete_inode(transaction: &mut dyn Transaction, inode: &Inode) -> Result<()> {
+pub(super) fn delete_inode(transaction: &mut dyn Transaction, inode: &Inode) -> Result<()> {
     delete_extended_attributes(transaction, inode)?;
     INODES.delete_row(transaction, &inode.file);
     update_counters(transaction, |counters| counters.file_count -= 1)?;

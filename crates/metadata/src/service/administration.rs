@@ -6,6 +6,7 @@ use stripefs_consensus::View;
 use stripefs_layout::MigrationId;
 use stripefs_protocol::Frame;
 use stripefs_protocol::backup::{ReadBackupPart, RecordExistingBackups, StoreBackup};
+use stripefs_protocol::import::{BeginImport, ListImports, PublishImport, RemoveImport, UpdateImport};
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::verification::{ListSharedSlices, ListTargetReports, ReportTargets, VerifyCodewords};
 
@@ -14,6 +15,7 @@ use super::dispatch::encode_response;
 use super::pending_work::find_pending_work;
 use crate::failure::Result;
 use crate::namespace;
+use crate::namespace::imports::{ImportChange, list_imports};
 use crate::state::Change;
 use crate::state::tables::get_counters;
 
@@ -151,6 +153,21 @@ impl Leader {
                     self.read_applied_state(|view| Ok(stripefs_controller_state::list_revoked_names(view)?))
                         .await?,
                 )
+            }
+            Request::BeginImport(request) => {
+                encode_response::<BeginImport>(self.begin_import(request).await?)
+            }
+            Request::UpdateImport(request) => {
+                encode_response::<UpdateImport>(self.update_import(request).await?)
+            }
+            Request::PublishImport(request) => {
+                encode_response::<PublishImport>(self.publish_import(request).await?)
+            }
+            Request::RemoveImport(RemoveImport { import }) => encode_response::<RemoveImport>(
+                self.commit_change(Change::Import(ImportChange::Remove(import))).await?,
+            ),
+            Request::ListImports(_) => {
+                encode_response::<ListImports>(self.read_applied_state(list_imports).await?)
             }
             Request::GetCredentialName(_) => {
                 return Err(

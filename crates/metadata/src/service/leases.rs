@@ -13,6 +13,7 @@ use tokio::sync::RwLock;
 
 use super::Leader;
 use crate::failure::{Failure, Result};
+use crate::namespace::imports::ImportChange;
 use crate::namespace::{self, LeaseCandidate};
 use crate::session::{Exemption, LeaseTable};
 use crate::state::Change;
@@ -72,6 +73,9 @@ impl Conflicts {
             | Change::SetStriping(SetStriping { file, .. })
             // Its swap can complete an append, and waits for no client.
             | Change::StartMigration(StartMigration { file, restriping: Some(_), .. }) => (Some(*file), Vec::new()),
+            Change::Import(ImportChange::Publish(_, parent, name)) => (None, vec![(*parent, name.clone())]),
+            // No path leads to an unpublished tree.
+            Change::Import(_) => return None,
             Change::ResetTimes(request) => (Some(request.file), Vec::new()),
             Change::BeginTerm { .. }
             | Change::FinalizeUpgrade

@@ -29,7 +29,7 @@ impl Leader {
             join(self.expire_sessions(), self.trim_open_files()),
             join(self.maintain_quotas(), self.maintain_clock()),
             self.delete_orphans(),
-            self.sweep_clients(),
+            join(self.sweep_clients(), self.sweep_imports()),
             self.run_periodic_backups(backup_schedule),
         )
         .await;

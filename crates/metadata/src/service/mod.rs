@@ -11,6 +11,7 @@ mod dispatch;
 mod file_locks;
 mod file_times;
 mod grants;
+mod imports;
 mod leader;
 mod leases;
 mod maintenance;

@@ -4,7 +4,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stripefs_consensus::{Key, Table, View};
 use stripefs_controller_state::record::tables::{
-    PENDING_FILES, PENDING_MANIFESTS, RETIRED_COPIES, RETIRED_REPLICAS,
+    IMPORT_PROGRESS, PENDING_FILES, PENDING_MANIFESTS, RETIRED_COPIES, RETIRED_REPLICAS,
 };
 
 use crate::failure::Result;
@@ -28,6 +28,11 @@ pub(super) fn find_pending_work(view: &dyn View) -> Result<Option<String>> {
         find_first_key(view, RETIRED_COPIES)?.map(|copy| format!("archive copy {copy} is not deleted")),
         find_first_key(view, PENDING_MANIFESTS)?
             .map(|file| format!("the archive manifest of file {file} is outdated")),
+        IMPORT_PROGRESS
+            .scan_rows(view, &(), None, usize::MAX)?
+            .into_iter()
+            .find(|(_, progress)| progress.is_filling())
+            .map(|(import, _)| format!("import {import} is not filled")),
         find_first_key(view, UNCOUNTED_DIRECTORIES)?
             .map(|directory| format!("no quota has counted directory {directory}")),
     ];

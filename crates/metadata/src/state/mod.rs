@@ -34,6 +34,7 @@ use stripefs_protocol::metadata::{
 use tables::{CAPABILITY_KEY, LEADER_TERM};
 
 use crate::failure::{Failure, Result};
+use crate::namespace::imports::{ImportChange, change_import};
 use crate::{RootDirectory, namespace, quota};
 
 /// Applies the commands of the metadata service and of the controller.
@@ -118,6 +119,7 @@ pub(crate) enum Change {
     /// Raises the cluster version to the one in the command's first byte.
     FinalizeUpgrade,
     RecordClock(clock::ClockRecord),
+    Import(ImportChange),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,6 +200,7 @@ impl Change {
             | Self::PauseMigrations(PauseMigrations { id, .. })
             | Self::SetCopyCount(SetCopyCount { id, .. })
             | Self::StartArchiveAction(StartArchiveAction { id, .. })
+            | Self::Import(ImportChange::Begin(stripefs_protocol::import::BeginImport { id, .. }))
             | Self::EndLockWait(id)
             | Self::SetFileLock { request: SetFileLock { id, .. }, .. } => Some(*id),
             Self::BeginTerm { .. }
@@ -217,6 +220,7 @@ impl Change {
             | Self::ResetTimes(_)
             | Self::RecordClock(_)
             | Self::FinalizeUpgrade
+            | Self::Import(_)
             | Self::UpdateOpenFiles(_)
             | Self::AdvanceSweepTimer(_)
             | Self::RecordServerCredential(..)
@@ -394,6 +398,7 @@ fn apply_change(
             tables::SERVER_CREDENTIALS.put_row(transaction, &server, &name);
             Ok(Bytes::new())
         }
+        Change::Import(change) => change_import(transaction, change, now),
         Change::FinalizeUpgrade => encode_response(raise_cluster_version(transaction, command_version)),
         Change::SweepRetentions => encode_response(retentions::sweep_retentions(transaction)),
         Change::SweepClients { after } => encode_response(replies::sweep_clients(transaction, after)),

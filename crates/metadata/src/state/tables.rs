@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Table, Transaction, View};
 use stripefs_layout::{ClientId, FileId, ServerId, SessionId};
 use stripefs_protocol::CapabilityKey;
+use stripefs_protocol::import::ImportId;
 use stripefs_protocol::metadata::FileLock;
 
 use super::clock::ClockRecord;
@@ -14,6 +15,8 @@ use super::lock_index::{ClassKey, OwnerKey};
 use super::replies::{ClientRecord, Reply};
 use super::retentions::RetentionRecord;
 use super::sessions::SessionRecord;
+use crate::namespace::import_entries::ImportedInode;
+use crate::namespace::imports::ImportRecord;
 use crate::namespace::{Inode, StoredEntry};
 use crate::quota::{Charge, QuotaRecord};
 
@@ -58,6 +61,9 @@ pub(crate) const SESSION_LOCK_COUNTS: Table<(SessionId, FileId), u32> = Table::n
 /// The name in the credential with which each storage server last registered.
 pub(crate) const SERVER_CREDENTIALS: Table<ServerId, String> = Table::new(34);
 pub(crate) const CLOCK: Table<(), ClockRecord> = Table::new(45);
+pub(crate) const IMPORTS: Table<ImportId, ImportRecord> = Table::new(103);
+/// Keyed by the inode number in the source. An import needs its rows until it is published.
+pub(crate) const SOURCE_INODES: Table<(ImportId, u64), ImportedInode> = Table::new(104);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Counters {

@@ -18,6 +18,9 @@ use super::scheduling::*;
 use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, SetSlowdownBudget, TargetUsage};
 use crate::backup::{BackupPart, ReadBackupPart, RecordExistingBackups, StoreBackup};
 use crate::define_requests;
+use crate::import::{
+    BeginImport, ImportStatus, ListImports, PublishImport, RemoveImport, UpdateImport, UpdatedDirectory,
+};
 use crate::metadata::archive::*;
 use crate::storage::CopyPriority;
 use crate::verification::{
@@ -68,6 +71,11 @@ define_requests! {
         ListSharedSlices => Option<SharedSlicePage>,
         DeclareTargetLost => (),
         GetSlowCalls => Vec<(stripefs_layout::SessionId, SlowCall)>,
+        BeginImport => ImportStatus,
+        UpdateImport => UpdatedDirectory,
+        PublishImport => (),
+        RemoveImport => bool,
+        ListImports => Vec<ImportStatus>,
     }
 }
 

@@ -16,8 +16,8 @@ use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::{CallError, Lane};
 
 use super::FetchWindow;
-use super::source::{Pieces, Source};
-use crate::archive::{MAX_MAPPED_RANGE_COUNT, map_copy, read_copy};
+use super::source::{Pieces, Source, map_stripe};
+use crate::archive::{map_copy, read_copy};
 use crate::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(4);
@@ -121,21 +121,6 @@ impl ArchiveSource {
         };
         if is_unavailable(&result) { try_other_route().await.unwrap_or(result) } else { result }
     }
-
-    async fn map_stripe(&self, stripe: &Stripe, range: Range<u64>) -> Result<MapResponse, StorageError> {
-        let Some(first) = stripe.find_owned_range(range.clone()) else {
-            return Ok(MapResponse { data_ranges: Vec::new(), end: range.end });
-        };
-        let call = MapCopy {
-            tier_revision: self.node.archive.get_revision(),
-            copy: self.copy,
-            range: first.start..range.end,
-        };
-        let MapResponse { data_ranges: file_ranges, end } = self.run_request(call, map_copy).await?;
-        let mut owned_ranges = file_ranges.into_iter().flat_map(|data| stripe.list_owned_ranges(data));
-        let data_ranges = owned_ranges.by_ref().take(MAX_MAPPED_RANGE_COUNT).collect();
-        Ok(MapResponse { data_ranges, end: owned_ranges.next().map_or(end, |next| next.start) })
-    }
 }
 
 impl Source for ArchiveSource {
@@ -145,7 +130,12 @@ impl Source for ArchiveSource {
         range: Range<u64>,
     ) -> BoxFuture<'a, Result<MapResponse, StorageError>> {
         Box::pin(async move {
-            self.map_stripe(stripe, range.clone()).await.map_err(|error| convert_error(&range, error))
+            let map_file = |range| {
+                let call =
+                    MapCopy { tier_revision: self.node.archive.get_revision(), copy: self.copy, range };
+                self.run_request(call, map_copy)
+            };
+            map_stripe(stripe, range.clone(), map_file).await.map_err(|error| convert_error(&range, error))
         })
     }
 

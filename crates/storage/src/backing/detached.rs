@@ -1,4 +1,4 @@
-//! Requests to the archive tier that outlive their callers, who give up on a silent tier and then try again.
+//! Requests to the archive tier or an import's source that outlive their callers, who give up on a silent one and then try again.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use stripefs_protocol::storage::StorageError;
 use tokio::sync::SetOnce;
 
+use super::FetchWindow;
 use crate::node::Node;
 
 /// How long an answer is kept for a caller that does not return.
@@ -30,6 +31,7 @@ impl<T: Clone + Send + Sync + 'static> DetachedRequests<T> {
     pub async fn join_request(
         &self,
         node: &Node,
+        window: Arc<FetchWindow>,
         range: Range<u64>,
         request: impl Future<Output = Result<T, StorageError>> + Send + 'static,
     ) -> Result<T, StorageError> {
@@ -37,7 +39,7 @@ impl<T: Clone + Send + Sync + 'static> DetachedRequests<T> {
         let answer = self.0.lock().entry(key).or_insert(new_answer.clone()).clone();
         if Arc::ptr_eq(&answer, &new_answer) {
             let (answers, runtime) = (self.0.clone(), node.runtime.clone());
-            let running_fetch = node.tier_window.clone().start_fetch(0);
+            let running_fetch = window.start_fetch(0);
             node.runtime.spawn(async move {
                 _ = new_answer.set(request.await);
                 let unclaimed = Arc::downgrade(&new_answer);

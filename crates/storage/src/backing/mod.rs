@@ -10,6 +10,7 @@ mod detached;
 mod fill;
 mod frozen;
 mod frozen_replicas;
+mod imported;
 mod read;
 mod source;
 mod unfilled;
@@ -23,6 +24,7 @@ pub(crate) use chunks::list_chunks;
 pub(crate) use coded::compute_codeword_bytes;
 pub(crate) use fill::run_fill;
 pub(crate) use frozen::serve_replica_map;
+pub(crate) use imported::{ImportLimits, probe_source};
 use parking_lot::Mutex;
 pub(crate) use read::{FetchedData, complete_map, read_unfilled};
 use stripefs_engine::{ReplicaInfo, Store, StoreError};
@@ -165,7 +167,7 @@ impl BackedObject {
         let (object, mapped_range) = (self.clone(), range.clone());
         let request = async move { object.get_source().map_data(&object.stripe, mapped_range).await };
         match self.get_source().get_window() {
-            Some(_) => self.source_maps.join_request(&self.target.node, range, request).await,
+            Some(window) => self.source_maps.join_request(&self.target.node, window, range, request).await,
             None => request.await,
         }
     }

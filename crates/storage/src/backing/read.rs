@@ -84,9 +84,10 @@ impl BackedObject {
             let (source, read_range) = (self.get_source(), range.clone());
             let request = async move { source.read_data(read_range, CopyPriority::Blocking).await };
             pieces.extend(match self.get_source().get_window() {
-                Some(_) => {
+                Some(window) => {
                     self.wait_for_source(self.source_reads.join_request(
                         &self.target.node,
+                        window,
                         range.clone(),
                         request,
                     ))

@@ -11,7 +11,9 @@ use stripefs_protocol::storage::{CopyPriority, MapResponse, StorageError};
 
 use super::archived::ArchiveSource;
 use super::frozen::FrozenSource;
+use super::imported::ImportedSource;
 use super::{FetchWindow, SharedRoutes};
+use crate::archive::MAX_MAPPED_RANGE_COUNT;
 use crate::target::Target;
 
 /// Verified, non-empty, disjoint pieces of data with their file offsets, in ascending order.
@@ -48,6 +50,21 @@ pub(super) trait Source: Send + Sync {
     }
 }
 
+/// Implements [`Source::map_data`] with `map_file`, which lists the data of all stripes.
+pub(super) async fn map_stripe<F: Future<Output = Result<MapResponse, StorageError>>>(
+    stripe: &Stripe,
+    range: Range<u64>,
+    map_file: impl FnOnce(Range<u64>) -> F,
+) -> Result<MapResponse, StorageError> {
+    let Some(first) = stripe.find_owned_range(range.clone()) else {
+        return Ok(MapResponse { data_ranges: Vec::new(), end: range.end });
+    };
+    let MapResponse { data_ranges: file_ranges, end } = map_file(first.start..range.end).await?;
+    let mut owned_ranges = file_ranges.into_iter().flat_map(|data| stripe.list_owned_ranges(data));
+    let data_ranges = owned_ranges.by_ref().take(MAX_MAPPED_RANGE_COUNT).collect();
+    Ok(MapResponse { data_ranges, end: owned_ranges.next().map_or(end, |next| next.start) })
+}
+
 pub(super) fn open_source(
     target: &Arc<Target>,
     source: &BackingSource,
@@ -57,6 +74,7 @@ pub(super) fn open_source(
         BackingSource::Archive(copy, peers) => {
             Arc::new(ArchiveSource { node: target.node.clone(), copy: *copy, peers: peers.clone() })
         }
+        BackingSource::Import(file) => Arc::new(ImportedSource::new(target.node.clone(), (**file).clone())),
         BackingSource::Objects(layout) => {
             Arc::new(FrozenSource::new(target.clone(), layout.clone(), routes.clone()))
         }

@@ -12,7 +12,7 @@ mod setup;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use archiving::{archive, restore, tier};
+use archiving::{archive, import, restore, tier};
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use inspection::{client, df, find, fsck, status, top, wait, web};
 use nodes::{metadata, mount, mount_helper, server, upgrade};
@@ -108,6 +108,7 @@ enum Command {
     Release(archive::ReleaseArguments),
     Restore(restore::RestoreArguments),
     ArchiveState(restore::StateArguments),
+    Import(import::ImportArguments),
     /// Configure the archive tier, or read it while no cluster runs
     #[command(subcommand)]
     Tier(tier::TierCommand),
@@ -154,6 +155,7 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
         Command::Release(arguments) => run_async(arguments.run_command(&selector)),
         Command::Restore(arguments) => run_async(arguments.run_command(&selector)),
         Command::ArchiveState(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Import(arguments) => run_async(arguments.run_command(&selector)),
         Command::Tier(command) => run_async(command.run_command(&selector)),
 
         Command::Rebalance(arguments) => run_async(arguments.run_command(&selector)),

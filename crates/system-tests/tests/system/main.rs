@@ -18,6 +18,7 @@ mod fragmented_restore;
 mod fragments;
 mod frequent_truncates;
 mod hot_files;
+mod import;
 mod inventory;
 mod no_spare_domain;
 mod old_state;

@@ -1,5 +1,6 @@
 //! Commands for the archive tier.
 
 pub mod archive;
+pub mod import;
 pub mod restore;
 pub mod tier;

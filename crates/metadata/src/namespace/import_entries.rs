@@ -1,0 +1,257 @@
+//! Makes the entries of an unpublished import equal to those of its source.
+//!
+//! No path leads to these files, so nobody has them open or cached, and they are deleted at once.
+
+use serde::{Deserialize, Serialize};
+use stripefs_consensus::{Transaction, View, encode_value};
+use stripefs_controller_state::record::import::set_imported_source;
+use stripefs_controller_state::record::tables::FILES;
+use stripefs_layout::{ClientId, FileId, Timestamp};
+use stripefs_protocol::import::{
+    ImportId, SourceEntry, SourceFile, SourceInode, SourcePath, UpdateImport, UpdatedDirectory,
+};
+use stripefs_protocol::metadata::{
+    ExtendedAttributeChange, FileError, FileKind, MetadataError, Name, NewFile, RequestId,
+    SetExtendedAttribute, User,
+};
+
+use super::create::{allocate_inode, build_content};
+use super::directory::{StoredEntry, insert_entry, is_dot_name, list_entries, remove_entry};
+use super::extended_attributes::delete_extended_attributes;
+use super::imports::load_unpublished_import;
+use super::inode::Content;
+use super::permissions::MODE_MASK;
+use super::unlink::delete_inode;
+use super::{Inode, find_entry, find_inode, get_inode, is_acl_attribute, set_acl, set_extended_attribute};
+use crate::failure::{Failure, Result, require_condition};
+use crate::state::tables::SOURCE_INODES;
+
+/// Bounds the delay of the commands behind one that removes a tree.
+pub(super) const MAX_REMOVALS_PER_COMMAND: usize = 1024;
+pub(super) const ROOT_USER: User = User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
+
+/// The file that a source's inode has become, with the digest of its attributes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ImportedInode {
+    file: FileId,
+    digest: [u8; 32],
+}
+
+fn compute_digest(inode: &SourceInode) -> [u8; 32] {
+    blake3::hash(&encode_value(inode)).into()
+}
+
+/// Returns the file that has all attributes of `inode`.
+fn find_equal_file(view: &dyn View, import: ImportId, inode: &SourceInode) -> Result<Option<Inode>> {
+    let row = SOURCE_INODES.get_row(view, &(import, inode.version.inode))?;
+    let file = row.filter(|row| row.digest == compute_digest(inode)).map(|row| find_inode(view, row.file));
+    Ok(file.transpose()?.flatten())
+}
+
+/// Returns the path of the request's directory in the source, if that directory is in the request's import.
+fn check_request(view: &dyn View, request: &UpdateImport) -> Result<SourcePath> {
+    let record = load_unpublished_import(view, request.pass)?;
+    let mut ancestor = get_inode(view, request.directory)?;
+    require_condition(ancestor.is_directory(), FileError::NotDirectory)?;
+    while let Some((parent, _)) = ancestor.first_link {
+        ancestor = get_inode(view, parent)?;
+    }
+    require_condition(ancestor.file == request.pass.import, FileError::InvalidArgument)?;
+    Ok(SourcePath { root: record.source, relative: request.path.clone() })
+}
+
+/// Returns what `request` has yet to change, and the response to it once that is nothing.
+pub(crate) fn compare_entries(
+    view: &dyn View,
+    request: &UpdateImport,
+) -> Result<(UpdateImport, UpdatedDirectory)> {
+    let (path, directory) = (check_request(view, request)?, request.directory);
+    let (mut entries, mut removed_names, mut response) =
+        (Vec::new(), Vec::new(), UpdatedDirectory::default());
+    for entry in &request.entries {
+        let file = find_entry(view, directory, &entry.name)?.map(|stored| stored.file);
+        let equal = find_equal_file(view, request.pass.import, &entry.inode)?;
+        let mut is_equal =
+            equal.is_some_and(|inode| Some(inode.file) == file && inode.access_time == entry.access_time);
+        if let Some(file) = file.filter(|_| is_equal && entry.inode.has_several_links) {
+            // The link in its record may have left the source without a change of the file.
+            let (record, path) = (FILES.get_row(view, &file)?, path.join_name(&entry.name));
+            is_equal = record
+                .as_ref()
+                .and_then(|record| record.get_imported_source())
+                .is_none_or(|source| source.path == path);
+        }
+        entries.extend((!is_equal).then(|| entry.clone()));
+        response.files.extend(file);
+    }
+    for name in &request.removed_names {
+        removed_names.extend(find_entry(view, directory, name)?.map(|stored| stored.name));
+    }
+    if let Content::Directory { entry_count, .. } = get_inode(view, directory)?.content {
+        response.entry_count = entry_count;
+    }
+    Ok((
+        UpdateImport { pass: request.pass, directory, path: request.path.clone(), entries, removed_names },
+        response,
+    ))
+}
+
+/// Removes `entry` of `directory` and all below it, and takes each name from `budget`. Returns whether that has sufficed.
+pub(super) fn remove_tree(
+    transaction: &mut dyn Transaction,
+    (directory, entry): (FileId, StoredEntry),
+    budget: &mut usize,
+    now: Timestamp,
+) -> Result<bool> {
+    let mut stack = vec![(directory, entry)];
+    while let Some((directory, entry)) = stack.pop_if(|_| *budget > 0) {
+        let mut inode = get_inode(transaction, entry.file)?;
+        if inode.has_entries() {
+            let children = list_entries(transaction, inode.file, 0, *budget)?;
+            stack.push((directory, entry));
+            stack.extend(children.into_iter().map(|child| (inode.file, child)));
+            continue;
+        }
+        *budget -= 1;
+        remove_entry(transaction, (directory, entry.cookie), &mut inode, now)?;
+        if inode.first_link.is_some() {
+            inode.save_inode(transaction);
+            continue;
+        }
+        delete_inode(transaction, &inode)?;
+        if inode.is_regular() {
+            stripefs_controller_state::delete_file(transaction, inode.file, now)?;
+        }
+    }
+    Ok(stack.is_empty())
+}
+
+/// Saves `inode` with the attributes of `source`. The change time stays `now`, so that a purge by age skips the file.
+fn copy_attributes(
+    transaction: &mut dyn Transaction,
+    mut inode: Inode,
+    source: &SourceInode,
+    now: Timestamp,
+) -> Result<()> {
+    delete_extended_attributes(transaction, &inode)?;
+    (inode.extended_attribute_count, inode.extended_attribute_bytes) = (0, 0);
+    (inode.uid, inode.gid, inode.mode) = (source.uid, source.gid, source.mode & MODE_MASK);
+    inode.modification_time = source.version.modification_time;
+    inode.save_inode(transaction);
+    for (name, value) in source.extended_attributes.iter().cloned() {
+        let set_attribute = if is_acl_attribute(&name) { set_acl } else { set_extended_attribute };
+        let (id, change) = (
+            RequestId { client: ClientId::default(), number: 0, watermark: 0 },
+            ExtendedAttributeChange::Set(value),
+        );
+        set_attribute(
+            transaction,
+            &SetExtendedAttribute { id, user: ROOT_USER, file: inode.file, name, change },
+            now,
+        )?;
+    }
+    Ok(())
+}
+
+struct DirectoryUpdate<'a> {
+    transaction: &'a mut dyn Transaction,
+    import: ImportId,
+    directory: Inode,
+    path: SourcePath,
+    removal_budget: usize,
+    now: Timestamp,
+}
+
+impl DirectoryUpdate<'_> {
+    /// Returns false if the command may remove no more.
+    fn remove_name(&mut self, name: &Name) -> Result<bool> {
+        let Some(entry) = find_entry(self.transaction, self.directory.file, name)? else { return Ok(true) };
+        remove_tree(self.transaction, (self.directory.file, entry), &mut self.removal_budget, self.now)
+    }
+
+    fn create_file(&mut self, source: &SourceInode) -> Result<Inode> {
+        let content = build_content(&source.kind, &ROOT_USER, &self.directory)?;
+        let inode =
+            allocate_inode(self.transaction, content, (source.uid, source.gid), source.mode, self.now)?;
+        if inode.is_regular() {
+            let striping = self.directory.get_default_striping().unwrap_or_default();
+            stripefs_controller_state::create_file(self.transaction, inode.file, &striping, self.now)?;
+        }
+        Ok(inode)
+    }
+
+    /// Returns false if the command may remove no more.
+    fn update_entry(
+        &mut self,
+        SourceEntry { name, inode: source, access_time }: &SourceEntry,
+    ) -> Result<bool> {
+        require_condition(!is_dot_name(name), FileError::InvalidArgument)?;
+        let stored = find_entry(self.transaction, self.directory.file, name)?;
+        let (stored_file, is_directory) =
+            (stored.as_ref().map(|entry| entry.file), matches!(source.kind, NewFile::Directory));
+        let kept_inode = match stored.filter(|entry| is_directory && entry.kind == FileKind::Directory) {
+            Some(entry) => Some(entry.file),
+            None if is_directory => None,
+            None => find_equal_file(self.transaction, self.import, source)?
+                .map(|inode| inode.file)
+                .filter(|file| source.has_several_links || Some(*file) == stored_file),
+        };
+        let is_linked = kept_inode.is_some() && kept_inode == stored_file;
+        if !is_linked && !self.remove_name(name)? {
+            return Ok(false);
+        }
+        // A removed directory may have had the file's only other link.
+        let mut inode = match kept_inode.map(|file| find_inode(self.transaction, file)).transpose()?.flatten()
+        {
+            Some(inode) => inode,
+            None => self.create_file(source)?,
+        };
+        if !is_linked {
+            insert_entry(self.transaction, self.directory.file, name, &mut inode, self.now)?;
+        }
+        let (file, is_regular) = (inode.file, inode.is_regular());
+        copy_attributes(self.transaction, Inode { access_time: *access_time, ..inode }, source, self.now)?;
+        if is_regular {
+            let backing =
+                SourceFile { import: self.import, path: self.path.join_name(name), version: source.version };
+            set_imported_source(self.transaction, file, backing, source.stored_bytes)?;
+        }
+        let row = ImportedInode { file, digest: compute_digest(source) };
+        SOURCE_INODES.put_row(self.transaction, &(self.import, source.version.inode), &row);
+        Ok(true)
+    }
+}
+
+/// Returns false if the command must be repeated to remove more.
+pub(super) fn update_entries(
+    transaction: &mut dyn Transaction,
+    request: &UpdateImport,
+    now: Timestamp,
+) -> Result<bool> {
+    let (path, directory) =
+        (check_request(transaction, request)?, get_inode(transaction, request.directory)?);
+    let (import, modification_time) = (request.pass.import, directory.modification_time);
+    let mut update = DirectoryUpdate {
+        transaction,
+        import,
+        directory,
+        path,
+        removal_budget: MAX_REMOVALS_PER_COMMAND,
+        now,
+    };
+    let mut is_finished = true;
+    for name in &request.removed_names {
+        is_finished &= update.remove_name(name)?;
+    }
+    for entry in &request.entries {
+        is_finished &= update.update_entry(entry).map_err(|failure| match failure {
+            Failure::Refused(error) => {
+                let path = Name(update.path.join_name(&entry.name).relative);
+                MetadataError::InvalidRequest(format!("cannot import {path:?}: {error}")).into()
+            }
+            failure => failure,
+        })?;
+    }
+    Inode { modification_time, ..get_inode(transaction, request.directory)? }.save_inode(transaction);
+    Ok(is_finished)
+}

@@ -1,0 +1,264 @@
+//! Imports from a source in memory.
+
+use std::sync::Arc;
+
+use stripefs_client::*;
+use stripefs_import::{ImportError, Importer, PassReport};
+use stripefs_metadata::MetadataOptions;
+use stripefs_protocol::import::{ImportPass, ImportStatus, ListImports, PublishImport, RemoveImport};
+use stripefs_protocol::metadata::{ArchiveAction, MetadataError, PauseMigrations, Residency};
+use stripefs_runtime::Runtime;
+use stripefs_source_tree::MemoryTree;
+
+use crate::fixture::*;
+
+struct Fixture {
+    cluster: Cluster,
+    client: Client,
+    administration: Administration,
+    source: MemoryTree,
+    importer: Importer,
+}
+
+/// Returns `value` in `length` bytes, and then a hole of the same length.
+fn create_content(value: u8, length: u64) -> Vec<u8> {
+    [vec![value; length as usize], vec![0; length as usize]].concat()
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let source = MemoryTree::default();
+        let cluster = Cluster::start_with(MetadataOptions::default(), |_, options| {
+            options.source_tree = Arc::new(source.clone())
+        });
+        let cluster = cluster.await;
+        let client = cluster.start_client(WaitPolicy::Forever).0;
+        let (runtime, administration) =
+            (Runtime::new(cluster.environment.clone()), client.get_administration());
+        let importer =
+            Importer::new(runtime, administration.clone(), Arc::new(source.clone()), "/old".into());
+        Self { cluster, client, administration, source, importer }
+    }
+
+    async fn begin_pass(&self) -> ImportPass {
+        self.importer.begin_pass(FileId::ROOT, b"new"[..].into()).await.unwrap().pass
+    }
+
+    async fn prepare_import(&self) -> PassReport {
+        self.importer.run_pass(self.begin_pass().await).await.unwrap()
+    }
+
+    async fn publish_import(&self) -> PassReport {
+        let pass = self.begin_pass().await;
+        let report = self.importer.run_pass(pass).await.unwrap();
+        self.administration.call(PublishImport { pass }).await.unwrap();
+        report
+    }
+
+    async fn pause_fills(&self, is_paused: bool) {
+        self.administration.call_with_id(|id| PauseMigrations { id, ids: None, is_paused }).await.unwrap();
+    }
+
+    async fn get_status(&self) -> ImportStatus {
+        self.administration.call(ListImports).await.unwrap().pop().unwrap()
+    }
+
+    async fn wait_for_fills(&self) {
+        wait_until("the import has finished", async || self.get_status().await.is_finished()).await;
+    }
+
+    async fn open_file(&self, path: &str) -> File {
+        let options = OpenOptions::for_writing();
+        self.client.open_path(ROOT, format!("/new/{path}"), &options).await.unwrap()
+    }
+
+    async fn read_file(&self, path: &str) -> Result<Vec<(u8, u64)>> {
+        self.open_file(path).await.read_at(0, usize::MAX).await.map(|data| list_runs(&data))
+    }
+
+    async fn list_names(&self, path: &str) -> Vec<String> {
+        let directory = self.client.resolve_path(ROOT, path).await.unwrap();
+        let entries = self.client.list_directory(ROOT, directory, false).await.unwrap();
+        let mut names =
+            Vec::from_iter(entries.iter().map(|entry| String::from_utf8_lossy(&entry.name.0).into()));
+        names.sort();
+        names
+    }
+
+    async fn count_files(&self) -> u64 {
+        self.administration.get_status().await.unwrap().file_count
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_are_read_and_written_before_their_fill_and_need_no_source_after_it() {
+    let fixture = Fixture::start().await;
+    ["read", "written", "cut", "unlinked"]
+        .into_iter()
+        .for_each(|path| fixture.source.write_file(path, create_content(1, UNIT)));
+    fixture.pause_fills(true).await;
+    fixture.publish_import().await;
+    assert_eq!(fixture.read_file("read").await.unwrap(), [(1, UNIT), (0, UNIT)]);
+    fixture.open_file("written").await.write_at(10, create_data(2, UNIT)).await.unwrap();
+    let cut = fixture.open_file("cut").await;
+    cut.set_size(10).await.unwrap();
+    cut.set_size(20).await.unwrap();
+    let unlinked = fixture.open_file("unlinked").await;
+    fixture.client.remove_path(ROOT, "/new/unlinked").await.unwrap();
+    assert_eq!(fixture.get_status().await.remaining.file_count, 4);
+
+    fixture.cluster.restart_metadata();
+    fixture.pause_fills(false).await;
+    fixture.wait_for_fills().await;
+    fixture.source.set_read_error(Some(libc::EIO));
+    assert_eq!(fixture.read_file("written").await.unwrap(), [(1, 10), (2, UNIT), (0, UNIT - 10)]);
+    assert_eq!(read_runs(&cut).await, [(1, 10), (0, 10)]);
+    assert_eq!(read_runs(&unlinked).await, [(1, UNIT), (0, UNIT)]);
+    assert_eq!(unlinked.seek_hole(0).await.unwrap(), Some(UNIT));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_pass_takes_only_the_differences() {
+    let fixture = Fixture::start().await;
+    let source = &fixture.source;
+    ["kept", "renamed", "removed", "removed/inner", "moved_out"]
+        .into_iter()
+        .for_each(|path| source.create_file(path, NewFile::Directory));
+    (0..1500).for_each(|index| source.write_file(&format!("removed/inner/{index}"), vec![1]));
+    (0..600).for_each(|index| source.write_file(&format!("kept/{index}"), vec![1]));
+    ["changed", "renamed/file", "moved_out/link", "becomes_directory"]
+        .into_iter()
+        .for_each(|path| source.write_file(path, vec![2]));
+    source.link_file("moved_out/link", "link");
+    source.link_file("renamed/file", "second_link");
+    assert_eq!(fixture.prepare_import().await.name_count, 2112);
+    assert_eq!(fixture.list_names("/").await, [""; 0]);
+
+    source.write_file("changed", vec![3, 3]);
+    source.rename_tree("renamed", "new_name");
+    ["moved_out", "removed", "becomes_directory", "kept/7"]
+        .into_iter()
+        .for_each(|path| source.remove_tree(path));
+    source.write_file("removed", vec![4]);
+    source.create_file("becomes_directory", NewFile::Directory);
+    source.change_file("kept/8", |file| file.inode.uid = 1000);
+    let report = fixture.publish_import().await;
+    assert!((9..=11).contains(&report.changed_count), "{report:?}");
+
+    let expected = ["becomes_directory", "changed", "kept", "link", "new_name", "removed", "second_link"];
+    assert_eq!(fixture.list_names("/new").await, expected);
+    for (path, expected) in
+        [("changed", (3, 2)), ("removed", (4, 1)), ("link", (2, 1)), ("new_name/file", (2, 1))]
+    {
+        assert_eq!(fixture.read_file(path).await.unwrap(), [expected], "{path}");
+    }
+    let stat_path = async |path| fixture.client.stat_path(ROOT, path).await.unwrap();
+    let (first, second) = (stat_path("/new/new_name/file").await, stat_path("/new/second_link").await);
+    assert_eq!((first.file, first.link_count), (second.file, 2));
+    assert_eq!(stat_path("/new/kept/8").await.uid, 1000);
+    // Both roots, three directories, and the regular files.
+    assert_eq!(fixture.count_files().await, 2 + 3 + 599 + 4);
+    fixture.wait_for_fills().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_that_is_changed_absent_or_short_fails_reads_until_it_is_repaired() {
+    let fixture = Fixture::start().await;
+    let source = &fixture.source;
+    ["changed", "absent", "short", "intact"]
+        .into_iter()
+        .for_each(|path| source.write_file(path, vec![1; UNIT as usize]));
+    fixture.pause_fills(true).await;
+    fixture.publish_import().await;
+    source.write_file("changed", vec![2; UNIT as usize]);
+    source.rename_tree("absent", "elsewhere");
+    source.write_file("short", vec![1]);
+    for path in ["changed", "absent", "short"] {
+        assert_eq!(fixture.read_file(path).await.unwrap_err().get_errno(), libc::EIO, "{path}");
+    }
+    fixture.pause_fills(false).await;
+    let is_reported = async || {
+        let status = fixture.get_status().await;
+        (status.remaining.file_count, status.failures.len()) == (3, 3)
+    };
+    wait_until("the intact file is filled, and the others are listed", is_reported).await;
+
+    source.rename_tree("elsewhere", "absent");
+    fixture.open_file("changed").await.set_size(0).await.unwrap();
+    fixture.open_file("short").await.write_at(0, create_data(3, UNIT)).await.unwrap();
+    fixture.wait_for_fills().await;
+    assert_eq!(fixture.read_file("absent").await.unwrap(), [(1, UNIT)]);
+    assert_eq!(fixture.read_file("short").await.unwrap(), [(3, UNIT)]);
+    let is_repaired =
+        async || fixture.administration.get_status().await.unwrap().data.damaged_files.is_empty();
+    wait_until("no file is damaged", is_repaired).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_waits_for_a_source_that_times_out() {
+    let fixture = Fixture::start().await;
+    fixture.source.write_file("file", vec![1; 10]);
+    fixture.source.set_read_error(Some(libc::ETIMEDOUT));
+    fixture.publish_import().await;
+    let end_outage = async {
+        sleep_seconds(60).await;
+        assert!(fixture.get_status().await.failures.is_empty());
+        assert!(fixture.administration.get_status().await.unwrap().tier.unwrap().outage.is_none());
+        fixture.source.set_read_error(None);
+    };
+    assert_eq!(tokio::join!(fixture.read_file("file"), end_outage).0.unwrap(), [(1, 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_is_released_only_to_its_archive_copy() {
+    let fixture = Fixture::start().await;
+    fixture.source.write_file("file", vec![1; 10]);
+    fixture.publish_import().await;
+    let file = fixture.client.resolve_path(ROOT, "/new/file").await.unwrap();
+    for action in [ArchiveAction::Archive, ArchiveAction::Release] {
+        fixture.administration.start_archive_action(file, action, None).await.unwrap();
+    }
+    fixture.cluster.wait_until_quiescent().await;
+    assert_eq!(fixture.client.get_archive_state(file).await.unwrap().residency, Residency::Released);
+    assert!(fixture.get_status().await.is_finished());
+    fixture.source.set_read_error(Some(libc::EIO));
+    assert_eq!(fixture.read_file("file").await.unwrap(), [(1, 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_pass_or_a_removal_ends_a_pass() {
+    let fixture = Fixture::start().await;
+    (0..1100).for_each(|index| fixture.source.write_file(&index.to_string(), vec![1]));
+    let is_refused = |error: &Error| matches!(error, Error::Metadata(MetadataError::InvalidRequest(_)));
+    let (first, second) = (fixture.begin_pass().await, fixture.begin_pass().await);
+    assert!(
+        matches!(fixture.importer.run_pass(first).await, Err(ImportError::Cluster(error)) if is_refused(&error))
+    );
+    fixture.importer.run_pass(second).await.unwrap();
+    assert!(is_refused(&fixture.administration.call(PublishImport { pass: first }).await.unwrap_err()));
+
+    let remove_part =
+        async || fixture.administration.call(RemoveImport { import: first.import }).await.unwrap();
+    assert!(!remove_part().await);
+    assert!(is_refused(&fixture.administration.call(PublishImport { pass: second }).await.unwrap_err()));
+    while !remove_part().await {}
+    assert_eq!(fixture.count_files().await, 1);
+    assert!(fixture.administration.call(ListImports).await.unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_publication_recalls_a_cached_absence_and_replaces_no_name() {
+    let fixture = Fixture::start().await;
+    let (pass, mount) = (fixture.begin_pass().await, fixture.cluster.start_mount().0);
+    fixture.importer.run_pass(pass).await.unwrap();
+    mount.create_path(ROOT, "/new", 0o755, NewFile::Directory).await.unwrap();
+    let error = fixture.administration.call(PublishImport { pass }).await.unwrap_err();
+    assert_eq!(error.get_errno(), libc::EEXIST);
+    mount.remove_path(ROOT, "/new").await.unwrap();
+    for _ in 0..3 {
+        sleep_seconds(1).await;
+        mount.stat_path(ROOT, "/new").await.unwrap_err();
+    }
+    fixture.administration.call(PublishImport { pass }).await.unwrap();
+    mount.stat_path(ROOT, "/new").await.unwrap();
+}
