@@ -17,7 +17,6 @@
 static const double READ_AHEAD_S = 0.004;
 static double seek_s, flush_s, bytes_per_s;
 static off_t image_size, head_offset;
-static char *image;
 static bool is_reordering;
 /* The time at which the disk finishes the work that it has begun. */
 static double idle_time;
@@ -167,16 +166,37 @@ static void flush_reordered(void) {
     pthread_mutex_unlock(&lock);
 }
 
+/* The content. A first access to a huge page can take a virtual machine as long as the disk's transfer of it, so
+ * chunks come in order from memory whose start is populated in advance. */
+
+enum { CHUNK_BYTES = 2 << 20 };
+static char *unused_memory, **chunks;
+static pthread_mutex_t chunk_lock = PTHREAD_MUTEX_INITIALIZER;
+
+static void copy_bytes(char *buffer, size_t size, off_t offset, bool is_write) {
+    for (size_t length; size; buffer += length, offset += length, size -= length) {
+        size_t index = offset / CHUNK_BYTES, start = offset % CHUNK_BYTES;
+        length = size < CHUNK_BYTES - start ? size : CHUNK_BYTES - start;
+        pthread_mutex_lock(&chunk_lock);
+        if (is_write && !chunks[index]) chunks[index] = unused_memory, unused_memory += CHUNK_BYTES;
+        char *chunk = chunks[index];
+        pthread_mutex_unlock(&chunk_lock);
+        if (is_write) memcpy(chunk + start, buffer, length);
+        else if (chunk) memcpy(buffer, chunk + start, length);
+        else memset(buffer, 0, length);
+    }
+}
+
 /* The file. */
 
 static int read_image(const char *path, char *buffer, size_t size, off_t offset, struct fuse_file_info *file) {
-    memcpy(buffer, image + offset, size);
+    copy_bytes(buffer, size, offset, false);
     (is_reordering ? transfer_reordered : transfer_in_order)(offset, size, false);
     return size;
 }
 
 static int write_image(const char *path, const char *buffer, size_t size, off_t offset, struct fuse_file_info *file) {
-    memcpy(image + offset, buffer, size);
+    copy_bytes((char *)buffer, size, offset, true);
     (is_reordering ? transfer_reordered : transfer_in_order)(offset, size, true);
     return size;
 }
@@ -219,10 +239,13 @@ int main(int argument_count, char **arguments) {
     int descriptor = open(arguments[2], O_RDWR | O_CREAT | O_TRUNC, 0600);
     if (descriptor < 0 || ftruncate(descriptor, sizeof *counters)) return perror(arguments[2]), 1;
     counters = mmap(NULL, sizeof *counters, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
-    image = mmap(NULL, image_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    if (counters == MAP_FAILED || image == MAP_FAILED) return perror("mmap"), 1;
+    size_t chunk_count = image_size / CHUNK_BYTES + 1, memory_bytes = chunk_count * CHUNK_BYTES;
+    chunks = calloc(chunk_count, sizeof *chunks);
+    unused_memory = mmap(NULL, memory_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (counters == MAP_FAILED || unused_memory == MAP_FAILED || !chunks) return perror("mmap"), 1;
     /* Page faults would take CPU time from the system under test. */
-    madvise(image, image_size, MADV_HUGEPAGE);
+    madvise(unused_memory, memory_bytes, MADV_HUGEPAGE);
+    memset(unused_memory, 0, fmin(memory_bytes, get_setting("POPULATED_MIB", 0) * (1 << 20)));
     struct fuse_operations operations = {.init = start_disk, .getattr = get_attributes, .open = open_image,
                                          .read = read_image, .write = write_image, .fsync = flush_image};
     char *fuse_arguments[] = {arguments[0], "-f", is_reordering ? "-omax_threads=64,max_idle_threads=64" : "-s", arguments[3]};

@@ -21,6 +21,8 @@ MOUNT_COUNT = 4
 CASE_TIMEOUT_S = 600
 REQUEST_LIMIT_PATH = Path("/proc/sys/fs/fuse/max_pages_limit")
 PACKAGED_REQUEST_LIMIT = 2048
+# The most that a disk stores, as a multiple of its share of the file: parity, and the shards of drained servers.
+STORED_SIZE_FACTOR = 1.75
 COUNTER_NAMES = ("seek_count", "flush_count", "written_bytes", "read_bytes", "busy_s")
 MKFS_COMMANDS = {
     "xfs": ["mkfs.xfs", "-q", "-K"],
@@ -207,6 +209,8 @@ class Benchmark:
             self.cleanup.callback(subprocess.call, ["sh", "-c", command, self.cluster, self.options.log_directory.resolve()])
         (self.root / "counters").mkdir()
         self.build_programs()
+        file_mib = int(run_command("numfmt", "--from=iec", self.options.total_size)) >> 20
+        os.environ.setdefault("POPULATED_MIB", str(file_mib * STORED_SIZE_FACTOR / self.options.servers))
         self.raise_request_limit()
         (self.start_ceph if self.options.system == "ceph" else self.start_stripefs)()
         has_passed = True
