@@ -36,6 +36,7 @@ CASES = {
     "single-8k": "--processes 1 --transfer-size 8K --duration 5",
     "drain-1m": "--processes 512 --transfer-size 1M --start-percent 25",
     "drain-47008": "--processes 512 --transfer-size 47008 --start-percent 25",
+    "drain-file-per-rank": "--processes 512 --transfer-size 1M --start-percent 25 --file-per-rank --probe 10",
     "drain-overwrite": "--processes 512 --transfer-size 1M --no-pass-fsync",
     "drain-overwrite-fsync": "--processes 512 --transfer-size 1M",
 }
