@@ -45,6 +45,8 @@ pub trait LayoutLocks: Send + Sync + 'static {
     fn find_silent_holder(&self, file: FileId, time: BootTime) -> Option<SessionId>;
     /// Returns whether a client holds `file` for writing. This only decides when the file is sealed.
     fn has_writers(&self, file: FileId) -> bool;
+    /// Estimates how many programs write `file`, or returns `None` while a new leader has yet to hear from a session.
+    fn estimate_writer_count(&self, file: FileId) -> Option<usize>;
     /// Returns those of `files` that a client still has open after this call began. It omits those without an answer.
     fn confirm_open_files(&self, files: Vec<FileId>) -> futures::future::BoxFuture<'_, Vec<FileId>>;
     /// Recalls the read leases on `file`, which must have a queued migration. Returns whether none is left.

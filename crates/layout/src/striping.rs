@@ -19,7 +19,7 @@ pub const MAX_COMPONENT_COUNT: usize = 16;
 pub const MAX_COPY_COUNT: u8 = 8;
 pub const DEFAULT_STRIPE_SIZE: u64 = 4 * MIB;
 pub const DEFAULT_COPY_COUNT: u8 = 2;
-const DEFAULT_WIDE_STRIPE_COUNT: u32 = 32;
+pub const DEFAULT_WIDE_STRIPE_COUNT: u32 = 32;
 
 /// How many objects a component has. Placement lowers it to the number of usable targets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

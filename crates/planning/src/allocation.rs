@@ -12,10 +12,11 @@ use stripefs_protocol::metadata::{FileError, MetadataError};
 
 use super::placement::{Candidates, Load};
 use crate::cluster::ClusterMap;
-use crate::groups::{choose_geometry, needs_groups, plan_groups};
+use crate::groups::{choose_geometry, needs_groups, plan_missing_groups};
 use crate::hash::hash_pair;
 use crate::object_sizes::ObjectSizes;
 use crate::space::Reservations;
+use crate::width::plan_narrow_components;
 
 /// A greedy choice of backups can leave the last object without an unused server, so several are tried.
 const BACKUP_ATTEMPT_COUNT: u64 = 4;
@@ -25,16 +26,16 @@ const BACKUP_ATTEMPT_COUNT: u64 = 4;
 pub fn plan_write(
     cluster: &ClusterMap,
     record: &FileRecord,
-    ranges: &[Range<u64>],
+    (ranges, writer_count): (&[Range<u64>], usize),
     min_copies: u8,
     seed: u64,
 ) -> Result<Vec<FileChange>, MetadataError> {
+    let plan = |record| plan_placed_write(cluster, record, (ranges, writer_count), min_copies, seed);
     let [_, requested] = &record.list_placements()[..] else {
-        return plan_placed_write(cluster, record, ranges, min_copies, seed);
+        return plan(record);
     };
     let unmoved = FileRecord { migration: None, ..record.clone() };
-    let mut changes = plan_placed_write(cluster, &unmoved, ranges, min_copies, seed)
-        .or_else(|error| plan_placed_write(cluster, record, ranges, min_copies, seed).map_err(|_| error))?;
+    let mut changes = plan(&unmoved).or_else(|error| plan(record).map_err(|_| error))?;
     // The migration could not move a group that is wider than its placement.
     let domain_count = cluster.get_spread(requested).domain_count;
     changes.retain_mut(|change| {
@@ -49,7 +50,7 @@ pub fn plan_write(
 fn plan_placed_write(
     cluster: &ClusterMap,
     record: &FileRecord,
-    ranges: &[Range<u64>],
+    (ranges, writer_count): (&[Range<u64>], usize),
     min_copies: u8,
     seed: u64,
 ) -> Result<Vec<FileChange>, MetadataError> {
@@ -60,8 +61,13 @@ fn plan_placed_write(
         planned.to_mut().set_geometry(geometry);
     }
     if !ranges.iter().all(|range| record.is_writable(range)) {
+        if let Some(components) = plan_narrow_components(cluster, &planned, ranges, writer_count) {
+            let striping = Striping { components: components.clone(), ..record.get_striping().into_owned() };
+            planned.to_mut().set_striping(striping);
+            changes.push(FileChange::SetComponents(components));
+        }
         let indexes: BTreeSet<_> =
-            ranges.iter().flat_map(|range| record.list_unallocated_components(range)).collect();
+            ranges.iter().flat_map(|range| planned.list_unallocated_components(range)).collect();
         let components = indexes.into_iter().map(|index| {
             Ok((index, plan_component(cluster, &planned, index, min_copies, hash_pair(seed, index.into()))?))
         });
@@ -69,9 +75,9 @@ fn plan_placed_write(
         let uses_draining_servers = has_draining_target(cluster, &components);
         changes.push(FileChange::PrepareWrite { components, uses_draining_servers });
     }
-    let large_writes = ranges.iter().filter(|range| needs_groups(cluster, &planned, range));
+    let large_writes = ranges.iter().filter(|range| needs_groups(cluster, &planned, range, writer_count));
     let plan = if let Some(end) = large_writes.map(|range| range.end).max() {
-        plan_groups(cluster, &planned, end, 0, !seed)
+        plan_missing_groups(cluster, &planned, (end, 0), writer_count, !seed)
     } else {
         GroupPlan { geometry: planned.striping.geometry, groups: Vec::new() }
     };

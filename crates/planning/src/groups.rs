@@ -10,7 +10,8 @@ use stripefs_protocol::coding::GroupThreshold;
 use crate::capacity::RebuildCodes;
 use crate::cluster::{ClusterMap, Spread};
 use crate::hash::hash_pair;
-use crate::placement::{Candidates, Load};
+use crate::placement::{Candidates, Load, SEARCH_WIDTH};
+use crate::width::{WidthPolicy, compute_wide_shard_count};
 
 const NARROW_GEOMETRY: Geometry = Geometry { data_count: 4, parity_count: 1 };
 const WIDE_GEOMETRY: Geometry = Geometry { data_count: 8, parity_count: 2 };
@@ -22,6 +23,10 @@ const MIN_DATA_COUNT: u8 = 2;
 const MIN_EVENNESS_PERCENT: usize = 85;
 /// Each shard costs a creation, a sweep and a deletion, which a short file would not repay with bandwidth.
 const SINGLE_GROUP_LENGTH_FACTOR: u64 = 16;
+/// A file that has several groups gets further ones only if they add this much, so that a few absent disks cause none.
+const MIN_GROWTH_PERCENT: usize = 25;
+/// The writer count of a file that is shared, but needs no more than the default width.
+pub const SHARED_WRITER_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub struct CodingPolicy {
@@ -31,18 +36,31 @@ pub struct CodingPolicy {
     pub min_fragment_length: u32,
     /// A file gets no groups while its large writes end within this many bytes.
     pub inline_length: u64,
+    pub width: WidthPolicy,
 }
 
 impl Default for CodingPolicy {
     fn default() -> Self {
-        Self { codes_by_default: true, min_fragment_length: 128 * KIB as u32, inline_length: 4 * MIB }
+        Self {
+            codes_by_default: true,
+            min_fragment_length: 128 * KIB as u32,
+            inline_length: 4 * MIB,
+            width: WidthPolicy::default(),
+        }
     }
 }
 
 impl CodingPolicy {
     /// A file has one group while its large writes end within this many bytes.
-    fn get_single_group_length(&self) -> u64 {
-        self.inline_length.saturating_mul(SINGLE_GROUP_LENGTH_FACTOR)
+    fn get_single_group_length(&self, record: &FileRecord, writer_count: usize) -> u64 {
+        match self.width.is_narrow(record, writer_count) {
+            true => self.width.narrow_length,
+            false => self.inline_length.saturating_mul(SINGLE_GROUP_LENGTH_FACTOR),
+        }
+    }
+
+    pub(crate) fn get_min_codeword_length(&self) -> u64 {
+        u64::from(MIN_DATA_COUNT) * u64::from(self.min_fragment_length)
     }
 
     pub fn choose_rebuild_codes(&self, spread: Spread) -> Option<RebuildCodes> {
@@ -63,28 +81,46 @@ impl CodingPolicy {
     }
 }
 
-/// Returns which writes give `record` its first group or the further ones, or `None` if it gets no more.
+/// Returns which writes give `record` its first group, or `None` if its data is never coded.
 pub fn get_group_threshold(cluster: &ClusterMap, record: &FileRecord) -> Option<GroupThreshold> {
-    let (policy, geometry, mut groups) =
-        (cluster.coding, record.striping.geometry?, record.list_open_groups());
-    let inline_length = match (groups.next(), groups.next()) {
-        (None, _) => policy.inline_length,
-        (Some(_), None) => {
-            let (_, group_count) =
-                choose_shape(record, geometry, cluster.get_spread(&record.get_striping().placement));
-            (group_count > 1).then_some(policy.get_single_group_length())?
-        }
-        _ => return None,
-    };
-    let min_length = u64::from(MIN_DATA_COUNT) * u64::from(policy.min_fragment_length);
+    let (inline_length, min_length) =
+        (cluster.coding.inline_length, cluster.coding.get_min_codeword_length());
     // A codeword lies within one stripe unit.
     let has_large_units =
         record.get_striping().components.iter().any(|component| component.stripe_size >= min_length);
-    has_large_units.then_some(GroupThreshold { inline_length, min_length })
+    (record.striping.geometry.is_some() && has_large_units)
+        .then_some(GroupThreshold { inline_length, min_length })
 }
 
-pub fn needs_groups(cluster: &ClusterMap, record: &FileRecord, write_range: &Range<u64>) -> bool {
-    get_group_threshold(cluster, record).is_some_and(|threshold| threshold.is_reached_by(write_range))
+/// Returns which writes give `record` its first group or further ones, or `None` if `writer_count` writers get no more.
+pub fn get_growth_threshold(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    writer_count: usize,
+) -> Option<GroupThreshold> {
+    let (threshold, group_count) = (get_group_threshold(cluster, record)?, record.list_open_groups().count());
+    if group_count == 0 {
+        return Some(threshold);
+    }
+    let wide_count = compute_wide_shard_count(cluster, record, writer_count, 0);
+    if group_count > 1 && wide_count.is_none() {
+        return None;
+    }
+    let spread = cluster.get_spread(&record.get_striping().placement);
+    let (_, max_group_count) = choose_shape(record, record.striping.geometry?, spread, wide_count);
+    let inline_length = cluster.coding.get_single_group_length(record, writer_count);
+    (max_group_count * 100 >= group_count * (100 + MIN_GROWTH_PERCENT))
+        .then_some(GroupThreshold { inline_length, ..threshold })
+}
+
+pub fn needs_groups(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    write_range: &Range<u64>,
+    writer_count: usize,
+) -> bool {
+    get_growth_threshold(cluster, record, writer_count)
+        .is_some_and(|threshold| threshold.is_reached_by(write_range))
 }
 
 /// Lowers the data count until a group with its spare fits in `domain_count` failure domains.
@@ -156,24 +192,42 @@ fn count_groups(shard_count: usize, stripe_count: usize, target_count: usize) ->
     (min_count..=target_count).find(is_even).unwrap_or(min_count)
 }
 
-/// Returns the number of shards in a group, and the number of groups that a large file gets.
-fn choose_shape(record: &FileRecord, geometry: Geometry, spread: Spread) -> (usize, usize) {
+/// Returns the number of shards in a group, and the number of groups that a large file gets. `wide_count` is from
+/// [`compute_wide_shard_count`].
+fn choose_shape(
+    record: &FileRecord,
+    geometry: Geometry,
+    spread: Spread,
+    wide_count: Option<usize>,
+) -> (usize, usize) {
     let shard_count = spread.domain_count.clamp(geometry.get_fragment_count(), geometry.get_shard_count());
     let stripe_count =
         record.get_striping().components.iter().map(|component| component.stripe_count.get_limit()).max();
     if spread.domain_count < shard_count {
         return (shard_count, 0);
     }
-    (shard_count, count_groups(shard_count, stripe_count.unwrap_or(1) as usize, spread.target_count))
+    let group_count = count_groups(shard_count, stripe_count.unwrap_or(1) as usize, spread.target_count);
+    (shard_count, group_count.max(wide_count.unwrap_or(0).min(spread.target_count) / shard_count))
 }
 
-/// Places the groups that `record` lacks at `file_size`, of which a fill gives them `data_bytes`. They lack the spare if
-/// no failure domain is up for it. With still fewer domains there are none.
+/// Places the groups that a fill or a recode of `file_size` bytes needs, and gives `data_bytes`.
 pub fn plan_groups(
     cluster: &ClusterMap,
     record: &FileRecord,
     file_size: u64,
     data_bytes: u64,
+    seed: u64,
+) -> GroupPlan {
+    plan_missing_groups(cluster, record, (file_size, data_bytes), SHARED_WRITER_COUNT, seed)
+}
+
+/// Places the groups that `record` lacks at `file_size`, of which a fill gives them `data_bytes`. They lack the spare if
+/// no failure domain is up for it. With still fewer domains there are none.
+pub(crate) fn plan_missing_groups(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    (file_size, data_bytes): (u64, u64),
+    writer_count: usize,
     seed: u64,
 ) -> GroupPlan {
     let Some(geometry) = record.striping.geometry else { return GroupPlan::default() };
@@ -185,9 +239,10 @@ pub fn plan_groups(
     // But a shard on one whose repair has begun would cause the next repair or repack at once.
     let is_usable = |target| candidates.is_listed(target) && !cluster.needs_repair(target);
     let spread = cluster.compute_spread(candidates.list_targets(0).filter(|&target| is_usable(target)));
-    let (shard_count, max_group_count) = choose_shape(record, geometry, spread);
-    let group_count =
-        if file_size > cluster.coding.get_single_group_length() { max_group_count.max(1) } else { 1 };
+    let wide_count = compute_wide_shard_count(cluster, record, writer_count, data_bytes);
+    let (shard_count, max_group_count) = choose_shape(record, geometry, spread, wide_count);
+    let is_large = file_size > cluster.coding.get_single_group_length(record, writer_count);
+    let group_count = if is_large { max_group_count.max(1) } else { 1 };
     let shard_bytes = compute_coded_size(geometry, data_bytes) / (group_count * shard_count) as u64;
     let mut load = Load::default();
     for shard in record.list_open_groups().flat_map(|group| &group.shards) {
@@ -196,15 +251,19 @@ pub fn plan_groups(
     let plan_group = |group_index| {
         let mut targets: Vec<TargetId> = Vec::new();
         for _ in 0..shard_count {
-            let target =
+            let choose_target = |skips_used: bool| {
                 candidates.choose_target(&targets, hash_pair(seed, group_index as u64), |target| {
-                    let penalty = (
+                    let (is_full, counts) = (
                         !load.has_free_space(cluster, target, shard_bytes),
                         load.get_counts(cluster, target),
-                        cluster.busy_targets.contains_target(target),
                     );
-                    is_usable(target).then_some(penalty)
-                })?;
+                    let penalty = (is_full, counts, cluster.busy_targets.contains_target(target));
+                    (!(skips_used && (is_full || counts.1 > 0)) && is_usable(target)).then_some(penalty)
+                })
+            };
+            // The shards of a wide file could occupy all targets that one choice compares.
+            let is_wide = group_count * shard_count > SEARCH_WIDTH;
+            let target = is_wide.then(|| choose_target(true)).flatten().or_else(|| choose_target(false))?;
             load.add_target(cluster, target);
             load.reserve_space(target, shard_bytes);
             targets.push(target);

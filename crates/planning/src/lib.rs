@@ -26,3 +26,4 @@ pub mod space;
 #[cfg(test)]
 mod tests;
 pub mod trust;
+pub mod width;

@@ -6,7 +6,7 @@ use stripefs_controller_state::record::{
 use stripefs_layout::{ClusterVersion, Placement};
 
 use crate::cluster::ClusterMap;
-use crate::groups::{choose_geometry, needs_groups};
+use crate::groups::{choose_geometry, get_group_threshold};
 use crate::object_sizes::ObjectSizes;
 use crate::recode::{is_recoded_in_place, plan_recode};
 use crate::restripe::plan_restripe;
@@ -84,7 +84,8 @@ pub fn is_loosely_packed(cluster: &ClusterMap, record: &FileRecord, min_saved_by
     let is_packed =
         has_short_extents && record.striping.is_packed && record.striping.geometry == Some(geometry);
     !is_packed
-        && needs_groups(cluster, &repacked, &(0..record.size))
+        && get_group_threshold(cluster, &repacked)
+            .is_some_and(|threshold| threshold.is_reached_by(&(0..record.size)))
         && record.striping.geometry.is_none_or(|current| current.parity_count <= geometry.parity_count)
         && disk_bytes.saturating_sub(packed_bytes)
             > min_saved_bytes.max(packed_bytes / 100 * MAX_EXCESS_PERCENT)

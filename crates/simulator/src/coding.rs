@@ -5,6 +5,7 @@ use stripefs_controller_state::record::tables::MIGRATIONS;
 use stripefs_controller_state::record::{MigrationKind, MigrationRecord};
 use stripefs_layout::{Coding, Geometry, Striping};
 use stripefs_planning::groups::CodingPolicy;
+use stripefs_planning::width::WidthPolicy;
 use stripefs_protocol::metadata::{MetadataError, MigrationPhase};
 
 use crate::cluster::Cluster;
@@ -12,12 +13,21 @@ use crate::history::{CELL_SIZE, STRIPE_SIZE};
 use crate::platform::Random;
 use crate::workload::ROOT_USER;
 
+/// The workload's files reach every step of it.
+pub(crate) const WIDTH_POLICY: WidthPolicy = WidthPolicy {
+    stripe_size: STRIPE_SIZE,
+    stripe_count: 3,
+    object_length: 2 * STRIPE_SIZE,
+    narrow_length: 6 * STRIPE_SIZE,
+};
+
 /// With the largest fragments, writes of one cell stay inline among the codewords.
 pub(crate) fn draw_coding_policy(random: &Random) -> CodingPolicy {
     CodingPolicy {
         codes_by_default: true,
         min_fragment_length: CELL_SIZE as u32 / random.choose_item(&[1, 2, 8]),
         inline_length: *random.choose_item(&[0, STRIPE_SIZE / 4, 4 * STRIPE_SIZE]),
+        width: WIDTH_POLICY,
     }
 }
 

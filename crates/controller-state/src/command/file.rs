@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{Transaction, View};
-use stripefs_layout::{Epoch, FileId, Generation, ObjectId, Stripe, TargetId, Timestamp};
+use stripefs_layout::{
+    ComponentStriping, Epoch, FileId, Generation, ObjectId, Stripe, Striping, TargetId, Timestamp,
+};
 
 use super::object::{self, ObjectChange};
 use super::shard::{self, ShardChange};
@@ -73,6 +75,8 @@ pub enum FileChange {
     /// Every object has committed this generation, except the lost ones.
     ConfirmPartialGeneration(Generation),
     Recode(RecodeChange),
+    /// Replaces the components that have no objects. It precedes a `PrepareWrite`, whose generation it shares.
+    SetComponents(Vec<ComponentStriping>),
 }
 
 pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Result<(), UpdateError> {
@@ -96,6 +100,7 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
                     }
                 }
             }
+            FileChange::SetComponents(components) => set_components(&mut update, components)?,
             FileChange::ClearWriteTimes => update.record.add_pending_change(None, true),
             FileChange::KeepTotals => {
                 check_condition(update.record.get_clean_copy().is_some(), "the file may have been written")?;
@@ -149,6 +154,17 @@ pub fn place_replica(
         TargetMembership::load(update.transaction, target)?.accepts_replicas(allows_draining);
     check_condition(accepts_replicas, "a target takes no new replicas")?;
     Ok(Replica::new(update.counters.allocate_replica(), target))
+}
+
+fn set_components(update: &mut FileUpdate, components: Vec<ComponentStriping>) -> Result<(), UpdateError> {
+    let (record, current) = (&update.record, update.record.get_striping());
+    let last_index = record.list_current_objects().map(|object| usize::from(object.component_index)).max();
+    let keeps_objects =
+        last_index.is_none_or(|index| components.get(..=index) == current.components.get(..=index));
+    let striping = Striping { components, ..current.into_owned() };
+    check_condition(keeps_objects && striping.validate().is_ok(), "a replaced component has objects")?;
+    update.record.set_striping(striping);
+    Ok(())
 }
 
 fn prepare_write(

@@ -104,9 +104,9 @@ impl Reconciler {
         self.generation
             .barriers
             .record_state(self.progress.committed_generation < record.generation || is_sweeping, step.now);
-        self.generation
-            .write_ranges
-            .retain(|range| !record.is_writable(range) || needs_groups(cluster, record, range));
+        self.generation.write_ranges.retain(|range| {
+            !record.is_writable(range) || needs_groups(cluster, record, range, step.writer_count)
+        });
     }
 
     pub(super) fn plan_generation_confirmation(&mut self, step: &mut Step) {
@@ -319,5 +319,5 @@ fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<Vec<FileC
             format!("object {} has replicas in fewer than {min_copies} available failure domains", object.id);
         return Err(MetadataError::Unavailable(reason));
     }
-    allocation::plan_write(step.cluster, record, ranges, min_copies, seed)
+    allocation::plan_write(step.cluster, record, (ranges, step.writer_count), min_copies, seed)
 }

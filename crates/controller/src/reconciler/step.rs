@@ -59,6 +59,8 @@ pub(super) struct Step<'a> {
     pub are_migrations_paused: bool,
     pub is_version_current: bool,
     pub has_writers: bool,
+    /// Zero unless a request waits for objects or groups.
+    pub writer_count: usize,
     /// A client may still have a mutation in flight to a frozen object.
     pub has_frozen_lock: bool,
     /// False unless `Reconciler::needs_lease_recall` has asked for the recall.

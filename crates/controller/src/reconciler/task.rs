@@ -164,6 +164,11 @@ impl ReconcilerTask {
         self.deliver_inputs(&record, completions, demands, now);
         let (reconciler, locks) = (&mut self.reconciler, &*controller.locks);
         let has_writers = reconciler.exchange_lock_state(locks, &record);
+        let writer_count = if reconciler.generation.has_write_demands() {
+            controller.estimate_writer_count(file)
+        } else {
+            0
+        };
         let has_frozen_lock =
             record.get_freeze_generation().is_some_and(|generation| locks.has_older_lock(file, generation));
         let are_read_leases_recalled =
@@ -189,6 +194,7 @@ impl ReconcilerTask {
             are_migrations_paused: counters.are_migrations_paused,
             is_version_current: controller.get_cluster_version().is_current(),
             has_writers,
+            writer_count,
             has_frozen_lock,
             are_read_leases_recalled,
             generation_hold_end: locks.get_generation_hold_end(file),

@@ -70,6 +70,7 @@ impl Fixture {
             are_migrations_paused: false,
             is_version_current: true,
             has_writers: self.has_writers,
+            writer_count: 0,
             has_frozen_lock: false,
             are_read_leases_recalled: false,
             generation_hold_end: BootTime::default(),

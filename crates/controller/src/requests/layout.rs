@@ -8,7 +8,7 @@ use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState, Syn
 use stripefs_layout::{FileId, Generation};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::failover::{is_epoch_stale, is_object_lost};
-use stripefs_planning::groups::{get_group_threshold, needs_groups};
+use stripefs_planning::groups::{SHARED_WRITER_COUNT, get_growth_threshold, needs_groups};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{FileError, GetLayout, LayoutGrant, MetadataError, Route};
 
@@ -58,8 +58,13 @@ fn get_committed_generation(subscription: Option<&Subscription>) -> Generation {
     subscription.map_or(Generation::default(), |subscription| subscription.progress.committed_generation)
 }
 
-fn requests_groups(cluster: &ClusterMap, record: &FileRecord, request: &GetLayout) -> bool {
-    request.write_range.as_ref().is_some_and(|range| needs_groups(cluster, record, range))
+fn requests_groups(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    request: &GetLayout,
+    writer_count: usize,
+) -> bool {
+    request.write_range.as_ref().is_some_and(|range| needs_groups(cluster, record, range, writer_count))
 }
 
 fn list_usable_pools(cluster: &ClusterMap, record: &FileRecord) -> BTreeSet<Option<String>> {
@@ -68,6 +73,16 @@ fn list_usable_pools(cluster: &ClusterMap, record: &FileRecord) -> BTreeSet<Opti
 }
 
 impl Controller {
+    /// Decides only the width of new objects and groups. Version 4 cannot narrow a file, so each counts as shared.
+    pub(crate) fn estimate_writer_count(&self, file: FileId) -> usize {
+        let writer_count = self.locks.estimate_writer_count(file).unwrap_or(SHARED_WRITER_COUNT);
+        if self.get_cluster_version().is_current() {
+            writer_count
+        } else {
+            writer_count.max(SHARED_WRITER_COUNT)
+        }
+    }
+
     /// Returns the file's layout once it is in effect. A sealed layout's capability permits only reads.
     pub async fn get_layout(self: &Arc<Self>, request: &GetLayout) -> Result<LayoutGrant, MetadataError> {
         let answer = async {
@@ -100,6 +115,8 @@ impl Controller {
     async fn wait_for_layout(self: &Arc<Self>, request: &GetLayout) -> Result<LayoutGrant, MetadataError> {
         let start_time = self.runtime.get_boot_time();
         let mut subscription: Option<Subscription> = None;
+        let writer_count =
+            if request.write_range.is_some() { self.estimate_writer_count(request.file) } else { 0 };
         loop {
             let record = self.load_file(request.file)?;
             let elapsed = self.runtime.get_boot_time() - start_time;
@@ -108,10 +125,10 @@ impl Controller {
                 && record.is_in_effect(get_committed_generation(subscription.as_ref()));
             let has_good_routes = match &subscription {
                 Some(subscription) => subscription.is_settled() || elapsed >= ROUTE_WAIT,
-                None => !self.needs_reconciler(&record, request),
+                None => !self.needs_reconciler(&record, request, writer_count),
             };
             if is_grantable && has_good_routes {
-                return Ok(self.build_grant(request, &record));
+                return Ok(self.build_grant(request, &record, writer_count));
             } else if let Some(error) = subscription.as_ref().and_then(Subscription::get_failure)
                 && pending_write.is_some()
             {
@@ -130,7 +147,7 @@ impl Controller {
                 let group_demand = request
                     .write_range
                     .clone()
-                    .filter(|_| requests_groups(&self.cluster.read(), &record, request));
+                    .filter(|_| requests_groups(&self.cluster.read(), &record, request, writer_count));
                 let demands =
                     failures.chain([pending_write.or(group_demand).map_or(Demand::Check, Demand::Write)]);
                 Subscription::new(self.submit_demands(request.file, demands, None))
@@ -154,7 +171,7 @@ impl Controller {
         })
     }
 
-    fn needs_reconciler(&self, record: &FileRecord, request: &GetLayout) -> bool {
+    fn needs_reconciler(&self, record: &FileRecord, request: &GetLayout, writer_count: usize) -> bool {
         let cluster = self.cluster.read();
         let needs_attention = |object: &ObjectRecord| {
             !object.is_activated
@@ -167,11 +184,15 @@ impl Controller {
         };
         record.confirmed_generation < record.generation
             || record.objects.iter().any(needs_attention)
-            || requests_groups(&cluster, record, request)
+            || requests_groups(&cluster, record, request, writer_count)
             || record.list_shards().any(|(_, shard)| shard.sync == Some(SyncReason::Creation))
     }
 
-    fn build_grant(&self, request: &GetLayout, record: &FileRecord) -> LayoutGrant {
+    /// `writer_count` is from the arrival of `request`. Writers that have come since may need further groups.
+    fn build_grant(&self, request: &GetLayout, record: &FileRecord, writer_count: usize) -> LayoutGrant {
+        let has_groups = !record.striping.groups.is_empty();
+        let current_writer_count =
+            if has_groups { self.estimate_writer_count(request.file) } else { writer_count };
         let mailbox = self.mailboxes.lock().get(&request.file).cloned();
         let full_objects =
             mailbox.map(|mailbox| mailbox.status.lock().full_objects.clone()).unwrap_or_default();
@@ -189,8 +210,8 @@ impl Controller {
             routes: record.objects.iter().map(describe_object).collect(),
             groups: describe_groups(&cluster, record),
             // If this request could not get groups, its client does without them until its next one.
-            group_threshold: get_group_threshold(&cluster, record)
-                .filter(|_| !requests_groups(&cluster, record, request)),
+            group_threshold: get_growth_threshold(&cluster, record, current_writer_count)
+                .filter(|_| !requests_groups(&cluster, record, request, writer_count)),
             is_sealed,
             is_released: record.is_released(),
             size: record.size,

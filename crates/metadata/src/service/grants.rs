@@ -37,7 +37,11 @@ impl Leader {
         let Some(session) = request.session else { return Ok(self.controller.get_layout(&request).await?) };
         let pending_grant = self.with_sessions(|table| {
             table.check_session(session)?;
-            Ok::<_, MetadataError>(table.locks.begin_grant(file, mode)?)
+            let pending_grant = table.locks.begin_grant(file, mode)?;
+            if mode == AccessMode::ReadWrite && reason != GrantReason::Refresh {
+                table.locks.record_write_open(file);
+            }
+            Ok::<_, MetadataError>(pending_grant)
         })?;
         let result = self.get_gated_layout(&request).await;
         let mut update_number = 0;

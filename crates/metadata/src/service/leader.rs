@@ -109,6 +109,11 @@ impl LayoutLocks for SharedSessions {
         table.may_have_unknown_writers() || table.locks.has_active_writer(file)
     }
 
+    fn estimate_writer_count(&self, file: FileId) -> Option<usize> {
+        let table = self.table.lock();
+        (!table.may_have_unknown_writers()).then(|| table.locks.estimate_writer_count(file))
+    }
+
     fn recall_read_leases(&self, file: FileId) -> bool {
         let (files, now) = ([file], self.runtime.get_boot_time());
         let is_in_grace_period =

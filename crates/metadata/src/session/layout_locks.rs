@@ -9,6 +9,8 @@ use stripefs_protocol::metadata::{FileError, LayoutLock, LayoutLockSummary};
 
 /// Each extending write waits for every holder of the size, so further writers should hold no lease.
 const MAX_LEASED_WRITER_COUNT: usize = 8;
+/// The leader sees no close but a session's last, so a program that opens a file repeatedly counts up to this often.
+const MAX_WRITERS_PER_SESSION: usize = 256;
 /// Up to this many readers share the primary's page cache, and need no other server.
 const MAX_PRIMARY_READER_COUNT: usize = 2;
 
@@ -27,6 +29,10 @@ pub(super) enum Holder {
 struct LockedFile {
     locks: BTreeMap<Holder, LayoutLock>,
     writer_count: usize,
+    /// The part of `writer_count` that are sessions.
+    writing_session_count: usize,
+    /// The opens for writing since the file last had no writer.
+    write_open_count: usize,
     /// The writers that have only read since their last grant, and do not keep the file unsealed.
     idle_writers: BTreeSet<Holder>,
     /// A lower bound of the layout's generation.
@@ -67,6 +73,13 @@ impl LayoutLockIndex {
             None => state.locks.remove(&holder),
         };
         state.writer_count = state.writer_count + count_writers(lock) - count_writers(previous);
+        if let Holder::Session(_) = holder {
+            state.writing_session_count =
+                state.writing_session_count + count_writers(lock) - count_writers(previous);
+        }
+        if state.writer_count == 0 {
+            state.write_open_count = 0;
+        }
         if count_writers(lock) == 0 {
             state.idle_writers.remove(&holder);
         }
@@ -130,6 +143,18 @@ impl LayoutLockIndex {
 
     pub fn has_active_writer(&self, file: FileId) -> bool {
         self.files.get(&file).is_some_and(|state| state.writer_count > state.idle_writers.len())
+    }
+
+    /// The caller has begun a grant for writing.
+    pub fn record_write_open(&mut self, file: FileId) {
+        self.files.entry(file).and_modify(|state| state.write_open_count += 1);
+    }
+
+    /// Each open for writing reaches the leader, so this also counts the ranks that share a mount.
+    pub fn estimate_writer_count(&self, file: FileId) -> usize {
+        let Some(state) = self.files.get(&file) else { return 0 };
+        let session_count = state.writing_session_count;
+        state.write_open_count.clamp(session_count, session_count.max(1) * MAX_WRITERS_PER_SESSION)
     }
 
     pub fn has_many_holders(&self, file: FileId) -> bool {

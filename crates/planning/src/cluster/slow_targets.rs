@@ -65,6 +65,10 @@ pub struct SpeedState {
 }
 
 impl SpeedState {
+    pub fn get_write_rate(&self) -> Option<u64> {
+        self.get_speed(Resource::DiskWrites).rate
+    }
+
     pub fn find_slow_cause(&self) -> Option<SlowCause> {
         self.is_slow.then_some(match self.cause.0 {
             Resource::DiskWrites => SlowCause::DiskWrites,

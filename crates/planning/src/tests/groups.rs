@@ -13,7 +13,7 @@ use stripefs_protocol::metadata::{MetadataError, ServerState};
 
 use super::fixture::*;
 use crate::allocation::plan_write;
-use crate::groups::{choose_geometry, get_group_threshold};
+use crate::groups::{SHARED_WRITER_COUNT, choose_geometry, get_growth_threshold};
 use crate::restripe::plan_restripe;
 
 pub const LARGE_WRITE: Range<u64> = 64 * MIB..65 * MIB;
@@ -27,7 +27,7 @@ pub fn create_fixture(server_count: u32, striping: Striping) -> Fixture {
 
 fn build_write_command(fixture: &Fixture, range: Range<u64>, seed: u64) -> Command {
     let record = fixture.get_record();
-    let changes = plan_write(&fixture.cluster, &record, &[range], 2, seed).unwrap();
+    let changes = plan_write(&fixture.cluster, &record, (&[range], SHARED_WRITER_COUNT), 2, seed).unwrap();
     Command::UpdateFile(UpdateFile { file: FILE, revision: record.revision, now: NOW, changes })
 }
 
@@ -116,7 +116,7 @@ fn a_file_has_one_group_until_it_outgrows_that_and_then_covers_the_servers_evenl
     let count_shards =
         |index| record.list_shards().filter(|(_, shard)| shard.location.target == TargetId(index)).count();
     assert_eq!(Vec::from_iter((0..8).map(count_shards)), [3; 8]);
-    assert!(get_group_threshold(&fixture.cluster, &record).is_none());
+    assert!(get_growth_threshold(&fixture.cluster, &record, SHARED_WRITER_COUNT).is_none());
 }
 
 #[test]
@@ -212,6 +212,7 @@ fn a_file_with_two_parities_takes_no_writes_on_two_copies() {
     fixture.fail_over(&Vec::from_iter((0..4).map(TargetId).filter(|target| !survivors.contains(target))));
     assert_eq!(fixture.list_member_targets(), survivors);
     assert!(fixture.get_object().write_set.is_read_only());
-    let allocation = plan_write(&fixture.cluster, &fixture.get_record(), &[LARGE_WRITE], 2, 1);
+    let allocation =
+        plan_write(&fixture.cluster, &fixture.get_record(), (&[LARGE_WRITE], SHARED_WRITER_COUNT), 2, 1);
     assert!(matches!(allocation, Err(MetadataError::Unavailable(_))), "{allocation:?}");
 }

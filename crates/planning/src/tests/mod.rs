@@ -10,3 +10,4 @@ mod migration;
 mod placement;
 mod shard_moves;
 mod slow_targets;
+mod width;

@@ -160,6 +160,11 @@ impl Workload {
                 ComponentStriping { end, stripe_size: STRIPE_SIZE, stripe_count: draw_stripe_count() },
             );
         }
+        // The leader chooses the width of a file with these components.
+        let default_components = crate::coding::WIDTH_POLICY.list_default_components();
+        if striping.components.len() > 1 && striping.components.last() == default_components.last() {
+            striping.components = default_components;
+        }
         let name = format!("file-{}", self.files.lock().len());
         let (handle, copy_count) =
             self.cluster.create_protected_file(client, &name, striping, AccessMode::Read).await?;

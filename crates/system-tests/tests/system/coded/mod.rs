@@ -8,6 +8,7 @@ mod reads;
 mod repack;
 mod shard_sync;
 mod verification;
+mod width;
 mod writes;
 
 use std::sync::Arc;
