@@ -22,6 +22,7 @@ use stripefs_protocol::archive::TierLocation;
 use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::metadata::FinalCounter;
 use stripefs_rpc::MetadataClient;
+use stripefs_source_tree::MemoryTree;
 use stripefs_storage::{PageLeaseDefect, StorageOptions, StorageServer};
 
 use crate::administration::archive::HEALTHY_TIER;
@@ -51,6 +52,8 @@ pub(crate) struct Cluster {
     pub consensus: Arc<MemoryCluster>,
     pub observer: Arc<DiskObserver>,
     pub tier: MemoryTier,
+    /// Of imports.
+    pub source: MemoryTree,
     pub metadata_count: usize,
     pub storage_count: usize,
     pub client_count: usize,
@@ -101,6 +104,7 @@ impl Cluster {
             ),
             observer: Arc::default(),
             tier,
+            source: MemoryTree::default(),
             metadata_count,
             storage_count,
             max_lost_disk_count,
@@ -266,6 +270,7 @@ impl Cluster {
                 _ => None,
             },
             final_counters: self.final_counters.lock().clone(),
+            source_tree: Arc::new(self.source.clone()),
             tier_opener: TierOpener::from_tier(Arc::new(self.tier.clone())),
             ..StorageOptions::new(name, host.get_address())
         };

@@ -37,6 +37,8 @@ pub enum Defect {
     SkipIndexListing,
     /// A reconciler sets no timer for the seal of its file.
     SkipSealTimer,
+    /// The source of an import changes a file's content, but not its times.
+    HideSourceChange,
     #[value(skip)]
     Coding(CodingDefect),
 }

@@ -46,6 +46,8 @@ pub enum Violation {
     CloneAdmitted(String),
     #[error("a restore of the metadata is wrong: {0}")]
     WrongRestore(String),
+    #[error("an imported file is wrong: {0}")]
+    WrongImport(String),
     #[error("unexpected error: {0}")]
     UnexpectedError(String),
     #[error("a single fault stalled a call for over 5 s: {0}")]

@@ -12,6 +12,7 @@ use stripefs_protocol::metadata::{
 };
 
 use crate::administration::Administrator;
+use crate::administration::import::ImportRound;
 use crate::checks::{
     check_convergence, check_damaged_release, check_file_times, check_history, check_outage_status,
     monitor_fragments,
@@ -204,7 +205,13 @@ impl Scenario {
         let is_running = || !workload.is_stopping.load(Relaxed);
         let finalization =
             cluster.finalize_upgrade(&self.client, random.draw_duration(1000.0..40_000.0), is_running);
-        let limits = futures::future::try_join(limits, finalization);
+        let import = async {
+            if cluster.is_finalized() && !cluster.is_overloaded && random.draw_bool(0.25) {
+                ImportRound { workload, client: &self.client }.run_round().await?;
+            }
+            Ok(())
+        };
+        let limits = futures::future::try_join3(limits, finalization, import);
         let round =
             futures::future::try_join5(faults, administrator.run_commands(), changes, evictions, limits);
         cluster.require_progress("the administrator's commands", 3 * PROGRESS_TIMEOUT, round).await?.map(drop)

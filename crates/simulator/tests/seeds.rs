@@ -32,6 +32,8 @@ fn the_fixed_seeds_keep_every_guarantee() {
         "time Advanced",
         "time Changed",
         "object loss Recovery",
+        "import ChangedSource",
+        "import Finished",
         "upgrade Blocked",
         "upgrade Finalized",
         "expected error in Write",
@@ -127,6 +129,13 @@ fn a_file_with_work_and_without_a_timer_is_found() {
         None,
         |violation| matches!(violation, Violation::Panic(message) if message.contains("no call, timer or reason")),
     );
+}
+
+#[test]
+fn an_import_of_changed_bytes_is_found() {
+    assert_defect_is_found(Defect::HideSourceChange, None, |violation| {
+        matches!(violation, Violation::WrongImport(_))
+    });
 }
 
 fn is_stale_metadata(violation: &Violation) -> bool {

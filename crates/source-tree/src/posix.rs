@@ -8,6 +8,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use bytes::Bytes;
+use rustix::buffer::{SpareCapacity, spare_capacity};
 use rustix::fs::{FileType, Mode, OFlags, ResolveFlags, SeekFrom};
 use rustix::io::Errno;
 use stripefs_layout::Timestamp;
@@ -17,6 +18,8 @@ use stripefs_protocol::metadata::{FileKind, Name, NewFile};
 use crate::{Description, OpenFile, SourceTree, get_absolute_path};
 
 const BLOCK_SIZE: u64 = 512;
+/// Linux's `XATTR_SIZE_MAX` and `XATTR_LIST_MAX`.
+const MAX_VALUE_SIZE: usize = 64 << 10;
 
 #[derive(Debug)]
 pub struct PosixTree;
@@ -34,14 +37,9 @@ fn get_version(metadata: &Metadata) -> SourceVersion {
     }
 }
 
-/// `read` returns the length of the value if its buffer is empty.
-fn read_value(read: impl Fn(&mut [u8]) -> Result<usize, Errno>) -> Result<Bytes, Errno> {
-    let mut value = vec![0; read(&mut [])?];
-    if !value.is_empty() {
-        let length = read(&mut value)?;
-        value.truncate(length);
-    }
-    Ok(value.into())
+fn read_value(read: impl FnOnce(SpareCapacity<u8>) -> Result<usize, Errno>) -> Result<Bytes, Errno> {
+    let mut value = Vec::with_capacity(MAX_VALUE_SIZE);
+    read(spare_capacity(&mut value)).map(|_| Bytes::copy_from_slice(&value))
 }
 
 fn read_extended_attributes(path: &Path) -> io::Result<Vec<(Name, Bytes)>> {

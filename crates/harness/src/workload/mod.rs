@@ -6,6 +6,7 @@ mod archive;
 mod caller;
 mod coded;
 mod exchange;
+mod import;
 mod interfaces;
 mod kernel_cache;
 mod locks;
@@ -79,6 +80,7 @@ const SCENARIOS: &[Scenario] = &[
     ("append-flag", kernel_cache::append_with_flag),
     ("coded-checkpoint", coded::write_coded_checkpoints),
     ("convert", movement::convert_file),
+    ("import", import::import_file),
 ];
 
 /// The options that `run` passes on to its workload.

@@ -38,15 +38,20 @@ pub fn edit_bytes(worker: &mut Worker) {
     let striping = worker.choose_striping();
     let file = worker.create_undeclared_file("bytes", striping);
     let mut is_linked = true;
-    let _ = compare_bytes(worker, &file, &mut is_linked);
+    let _ = compare_bytes(worker, &file, Vec::new(), &mut is_linked);
     if is_linked {
         worker.remove_file(&file);
     }
 }
 
-fn compare_bytes(worker: &mut Worker, file: &TestFile, is_linked: &mut bool) -> CallResult {
+/// `model` is the content of `file`.
+pub(super) fn compare_bytes(
+    worker: &mut Worker,
+    file: &TestFile,
+    mut model: Vec<u8>,
+    is_linked: &mut bool,
+) -> CallResult {
     let handles = [worker.open_file(file, 0, Some(0))?, worker.open_file(file, 1, Some(0))?];
-    let mut model = Vec::new();
     for step_index in 0..STEP_COUNT {
         if !worker.workload.is_running() {
             break;

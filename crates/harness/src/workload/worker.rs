@@ -56,7 +56,7 @@ pub struct CallerHandle {
 }
 
 /// Keeps the error number of a failed system call.
-fn convert_error(error: ControlError) -> io::Error {
+pub(super) fn convert_error(error: ControlError) -> io::Error {
     match error {
         ControlError::Io { error, .. } => error,
         error => io::Error::other(error),

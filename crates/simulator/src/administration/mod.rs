@@ -2,6 +2,7 @@
 //! and `run_command`.
 
 pub(crate) mod archive;
+pub(crate) mod import;
 mod scheduling;
 
 use std::sync::atomic::Ordering::Relaxed;

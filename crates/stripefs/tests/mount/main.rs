@@ -20,6 +20,7 @@ mod find;
 mod followers;
 mod held_truncates;
 mod helpers;
+mod import;
 mod inherited_files;
 mod locks;
 mod lost_lease;
