@@ -78,6 +78,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Pending frees are counted in bytes](pending-frees.md)
 - [Quotas, ACLs and `find`](quotas.md)
 - [Archive, release and restore](archive.md)
+- [Import](import.md)
 - [Tier requests follow the tier's rate](tier-rate.md)
 - [Verifying before a release, and restoring fragmented files](release-verification.md)
 
