@@ -211,7 +211,8 @@ class Benchmark:
         (self.root / "counters").mkdir()
         self.build_programs()
         file_mib = int(run_command("numfmt", "--from=iec", self.options.total_size)) >> 20
-        os.environ.setdefault("POPULATED_MIB", str(file_mib * STORED_SIZE_FACTOR / self.options.servers))
+        disk_count = self.options.servers * self.options.targets
+        os.environ.setdefault("POPULATED_MIB", str(file_mib * STORED_SIZE_FACTOR / disk_count))
         self.raise_request_limit()
         (self.start_ceph if self.options.system == "ceph" else self.start_stripefs)()
         has_passed = True
