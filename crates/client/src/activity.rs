@@ -6,15 +6,18 @@
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::{
-    Activity, ActivitySource, REPORT_INTERVAL, ReportActivity, ReportSlowCalls,
+    Activity, ActivitySource, CallKind, JobOwner, REPORT_INTERVAL, ReportActivity, ReportSlowCalls,
 };
+use stripefs_runtime::Runtime;
 
 use crate::context::Context;
+use crate::job::{JobState, JobTable};
 use crate::session::Session;
 
 /// Bounds the memory between two reports.
@@ -34,6 +37,8 @@ struct AccountState {
     /// In the order of [`Activity::to_array`].
     counters: [AtomicU64; 5],
     is_listed: AtomicBool,
+    /// Before and after the job is known.
+    job_states: [OnceLock<Arc<JobState>>; 2],
 }
 
 /// The calls of one user and job. A service that acts for others creates one for each of its callers.
@@ -41,9 +46,21 @@ struct AccountState {
 #[doc(hidden)]
 pub struct Account(Arc<AccountState>);
 
+pub(crate) struct WeakAccount(Weak<AccountState>);
+
+impl WeakAccount {
+    pub(crate) fn upgrade(&self) -> Option<Account> {
+        self.0.upgrade().map(Account)
+    }
+
+    pub(crate) fn is_alive(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+}
+
 impl Account {
     pub(crate) fn new(meter: &Arc<Meter>, uid: u32, job: Option<u32>, file: Option<FileId>) -> Self {
-        let (opener, counters, is_listed) = Default::default();
+        let (opener, counters, is_listed, job_states) = Default::default();
         let job = job.map(OnceLock::from).unwrap_or_default();
         Self(Arc::new(AccountState {
             meter: Arc::downgrade(meter),
@@ -53,12 +70,39 @@ impl Account {
             opener,
             counters,
             is_listed,
+            job_states,
         }))
+    }
+
+    pub(crate) fn downgrade(&self) -> WeakAccount {
+        WeakAccount(Arc::downgrade(&self.0))
+    }
+
+    fn get_job(&self) -> Option<u32> {
+        self.0.opener.get().unwrap_or(self).0.job.get().copied()
+    }
+
+    pub(crate) fn get_job_state(&self) -> &JobState {
+        let owner = JobOwner { uid: self.0.uid, job: self.get_job() };
+        self.0.job_states[usize::from(owner.job.is_some())]
+            .get_or_init(|| self.0.meter.upgrade().unwrap_or_default().jobs.get_state(owner))
+    }
+
+    /// Returns whether its job or its user has a rate limit.
+    pub fn is_limited(&self) -> bool {
+        self.get_job_state().is_limited()
+    }
+
+    pub(crate) async fn wait_for_limits(&self, runtime: &Runtime, size: u64) {
+        if self.is_limited() {
+            Box::pin(self.get_job_state().wait_for_limits(runtime, size)).await;
+        }
     }
 
     /// Attributes all calls that are not yet reported, and all later ones, to the Slurm job with the ID `job`.
     pub fn set_job(&self, job: u32) {
         _ = self.0.job.set(job);
+        self.get_job_state().mark_active();
     }
 
     pub(crate) fn set_opener(&self, opener: &Account) {
@@ -70,11 +114,18 @@ impl Account {
         self.record_activity(Activity { metadata_count: 1, ..Activity::default() });
     }
 
-    pub(crate) fn record_read(&self, length: usize) {
+    /// Follows the end of a call that [`Self::record_metadata_call`] has counted.
+    pub fn record_metadata_latency(&self, latency: Duration) {
+        self.get_job_state().record_call(CallKind::Metadata, 0, latency);
+    }
+
+    pub(crate) fn record_read(&self, length: usize, latency: Duration) {
+        self.get_job_state().record_call(CallKind::Read, length as u64, latency);
         self.record_activity(Activity { read_bytes: length as u64, read_count: 1, ..Activity::default() });
     }
 
-    pub(crate) fn record_write(&self, length: usize) {
+    pub(crate) fn record_write(&self, length: usize, latency: Duration) {
+        self.get_job_state().record_call(CallKind::Write, length as u64, latency);
         self.record_activity(Activity {
             written_bytes: length as u64,
             write_count: 1,
@@ -94,6 +145,7 @@ impl Account {
             && !self.0.is_listed.swap(true, Ordering::SeqCst)
             && let Some(meter) = self.0.meter.upgrade()
         {
+            self.0.file.inspect(|file| meter.jobs.set_file_account(*file, self));
             meter.list_account(self.clone());
         }
     }
@@ -101,7 +153,7 @@ impl Account {
     fn take_row(&self) -> Row {
         let state = &*self.0;
         state.is_listed.store(false, Ordering::SeqCst);
-        let job = state.opener.get().map_or(state, |opener| &opener.0).job.get().copied();
+        let job = self.get_job();
         let counts = state.counters.each_ref().map(|counter| counter.swap(0, Ordering::SeqCst));
         (ActivitySource { uid: Some(state.uid), job, file: state.file }, Activity::from_array(counts))
     }
@@ -115,7 +167,10 @@ struct MeterState {
 }
 
 #[derive(Default)]
-pub(crate) struct Meter(Mutex<MeterState>);
+pub(crate) struct Meter {
+    state: Mutex<MeterState>,
+    pub(crate) jobs: JobTable,
+}
 
 /// Keeps `count` rows, half for their bytes and half for their calls, and returns the others.
 fn split_off_least_active(rows: &mut Vec<Row>, count: usize) -> Vec<Row> {
@@ -156,7 +211,7 @@ impl MeterState {
 
 impl Meter {
     fn list_account(&self, account: Account) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.accounts.push(account);
         if state.accounts.len() >= MAX_PENDING_COUNT {
             state.collect_accounts();
@@ -164,13 +219,13 @@ impl Meter {
     }
 
     fn take_report_rows(&self) -> Vec<Row> {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.collect_accounts();
         state.take_rows(MAX_DETAILED_ROW_COUNT)
     }
 
     pub(crate) fn get_total(&self) -> Activity {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.collect_accounts();
         state.total
     }
@@ -217,11 +272,11 @@ mod tests {
         let (large_writer, frequent_caller) =
             (Account::new(&meter, 1, Some(7), Some(FileId(1))), Account::new(&meter, 2, None, None));
         for index in 0..100_000 {
-            large_writer.record_write(1000);
+            large_writer.record_write(1000, Duration::ZERO);
             frequent_caller.record_metadata_call();
             Account::new(&meter, 10 + index % 5000, None, Some(FileId(10 + u64::from(index))))
-                .record_read(10);
-            let state = meter.0.lock();
+                .record_read(10, Duration::ZERO);
+            let state = meter.state.lock();
             assert!(state.accounts.len().max(state.rows.len()) <= MAX_PENDING_COUNT);
         }
         let rows = meter.take_report_rows();
@@ -241,7 +296,7 @@ mod tests {
         let meter = Arc::<Meter>::default();
         let [caller, file] = [None, Some(FileId(2))].map(|file| Account::new(&meter, 1, None, file));
         file.set_opener(&caller);
-        file.record_write(5);
+        file.record_write(5, Duration::ZERO);
         caller.set_job(9);
         assert_eq!(meter.take_report_rows()[0].0.job, Some(9));
     }

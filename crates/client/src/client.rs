@@ -185,6 +185,12 @@ impl Client {
         Account::new(&self.context.meter, uid, None, None)
     }
 
+    /// Waits until the limits of `account` permit a call without file data.
+    #[doc(hidden)]
+    pub async fn wait_for_limits(&self, account: &Account) {
+        account.wait_for_limits(&self.context.runtime, 0).await;
+    }
+
     /// Returns the state of flow control, for monitoring.
     #[doc(hidden)]
     pub fn get_send_credits(&self) -> &SendCredits {

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_call_journal::ChangeKind;
 use stripefs_coding::ShardClient;
+use stripefs_flow::Flow;
 use stripefs_layout::{BootTime, ClientId, FileId};
 use stripefs_page_lease::LeaseHolders;
 use stripefs_protocol::metadata::{
@@ -27,6 +28,7 @@ use crate::activity::{Account, Meter};
 use crate::cache::Cache;
 use crate::clock::ClockEstimate;
 use crate::handover::Handover;
+use crate::job::JobTransport;
 use crate::numbers::{InFlightNumber, InFlightNumbers};
 use crate::pending_changes::{Attempts, ChangeScope, PendingChanges};
 use crate::retry::Retry;
@@ -87,8 +89,9 @@ impl Context {
         metadata: MetadataClient,
         options: SessionOptions,
     ) -> Self {
-        let (id, meter) = (ClientId(runtime.get_random()), Arc::default());
+        let (id, meter) = (ClientId(runtime.get_random()), Arc::<Meter>::default());
         let tracer = Arc::new(CallTracer::new(runtime.clone(), transport.clone()));
+        let transport = Arc::new(JobTransport { inner: transport, meter: meter.clone() });
         let transport: Arc<dyn Transport> = Arc::new(TracedTransport(transport));
         Self {
             tracer,
@@ -122,6 +125,11 @@ impl Context {
 
     pub(crate) fn get_server(&self, address: SocketAddr) -> Arc<ServerView> {
         self.servers.lock().entry(address).or_default().clone()
+    }
+
+    /// Returns the flow of a write to `file` that has had `attempt_count` attempts.
+    pub(crate) fn create_write_flow(&self, file: FileId, attempt_count: u64) -> Flow {
+        self.meter.jobs.assign_job(Flow::for_attempt(file.0, attempt_count))
     }
 
     pub(crate) fn start_retry(&self) -> Retry {
@@ -350,7 +358,7 @@ impl Context {
         let _wait = Wait::begin(DelayCause::Metadata);
         self.check_open()?;
         self.account.iter().for_each(Account::record_metadata_call);
-        let mut retry = self.start_retry();
+        let (mut retry, start_time) = (self.start_retry(), self.runtime.get_boot_time());
         loop {
             let answer = async {
                 match &mut change {
@@ -365,7 +373,12 @@ impl Context {
             };
             match result {
                 Err(error) if error.is_retryable() => self.record_failure(&mut retry, || error)?,
-                result => return result,
+                result => {
+                    if let Some(account) = &self.account {
+                        account.record_metadata_latency(self.runtime.get_boot_time() - start_time);
+                    }
+                    return result;
+                }
             }
             self.runtime.sleep(retry.get_backoff()).await;
         }

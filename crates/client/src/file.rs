@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use stripefs_coding::ByteChain;
 use stripefs_handover::{Persistent, Record, RecordKind};
-use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE};
+use stripefs_layout::{BootTime, FileId, Generation, MAX_FILE_SIZE};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{
     AttributeChanges, Attributes, FileError, FileLock, LockFamily, LockKind, User,
@@ -104,6 +104,8 @@ pub struct File {
     state: RwLock<State>,
     write_error: OnceLock<Error>,
     account: Account,
+    /// False in a service that acts for others, which knows the calls that other clients wait for.
+    applies_limits: bool,
     tracer: Arc<CallTracer>,
 }
 
@@ -151,7 +153,8 @@ impl File {
     ) -> Self {
         file.locking_handles.lock().extend(has_exclusive_lock.then_some((number, (user.uid, lock_epoch))));
         let account = Account::new(&file.context.meter, user.uid, file.context.options.job, Some(id));
-        let tracer = file.context.tracer.clone();
+        file.context.meter.jobs.set_file_account(id, &account);
+        let (tracer, applies_limits) = (file.context.tracer.clone(), file.context.options.uid.is_some());
         let ((read_pattern, own_blocks), record) = (Default::default(), Mutex::new(record));
         let handle = Arc::new(Handle {
             uid: user.uid,
@@ -165,7 +168,15 @@ impl File {
         });
         let write_error = write_error.map(|(errno, message)| Error::Recovered { errno, message });
         let write_error = write_error.map_or_else(OnceLock::new, OnceLock::from);
-        Self { id, user, state: RwLock::new(State::Open(handle)), write_error, account, tracer }
+        Self {
+            id,
+            user,
+            state: RwLock::new(State::Open(handle)),
+            write_error,
+            account,
+            applies_limits,
+            tracer,
+        }
     }
 
     /// Returns the number by which a successor finds this handle; see [`Client::recover_state`].
@@ -183,6 +194,29 @@ impl File {
 
     fn trace_call<F: Future>(&self, name: &'static str, call: F) -> TracedCall<'_, F> {
         self.tracer.trace_call(name, Some(self.id), call)
+    }
+
+    fn get_time(&self) -> BootTime {
+        self.tracer.runtime.get_boot_time()
+    }
+
+    /// Charges a completed call of `size` bytes, and waits until the limits of its job and its user permit its return.
+    /// It then holds nothing that another client could need.
+    #[doc(hidden)]
+    pub async fn wait_for_limits(&self, size: u64) {
+        self.account.wait_for_limits(&self.tracer.runtime, size).await;
+    }
+
+    async fn complete_transfer(
+        &self,
+        record: fn(&Account, usize, Duration),
+        length: usize,
+        start_time: BootTime,
+    ) {
+        record(&self.account, length, self.get_time() - start_time);
+        if self.applies_limits {
+            self.wait_for_limits(length as u64).await;
+        }
     }
 
     fn get_writable_handle(&self) -> Result<Arc<Handle>> {
@@ -269,13 +303,13 @@ impl File {
     /// Like [`Self::read_at`], without copying the fragments and stripe units into one buffer.
     pub async fn read_vectored_at(&self, offset: u64, length: usize) -> Result<ByteChain> {
         self.trace_call("read_at", async {
-            let handle = self.get_handle()?;
+            let (handle, start_time) = (self.get_handle()?, self.get_time());
             let range = offset..offset.saturating_add(length as u64).min(MAX_FILE_SIZE);
             let data = match handle.file.read_through_cache(range.clone(), &handle.read_pattern).await? {
                 Some(data) => data,
                 None => handle.file.read_through_blocks(range, &handle.own_blocks).await?,
             };
-            self.account.record_read(data.len());
+            self.complete_transfer(Account::record_read, data.len(), start_time).await;
             Ok(data)
         })
         .await
@@ -284,7 +318,7 @@ impl File {
     /// Returns once all of `data` is durable.
     pub async fn write_at(&self, offset: u64, data: Bytes) -> Result<()> {
         self.trace_call("write_at", async {
-            let handle = self.get_writable_handle()?;
+            let (handle, start_time) = (self.get_writable_handle()?, self.get_time());
             if data.is_empty() {
                 return Ok(());
             }
@@ -292,7 +326,9 @@ impl File {
             check_range(offset, length as u64)?;
             let write =
                 handle.file.write_through_blocks((offset, data), handle.lock_epoch, &handle.own_blocks);
-            self.record_write(handle.run_change(write).await).inspect(|()| self.account.record_write(length))
+            self.record_write(handle.run_change(write).await)?;
+            self.complete_transfer(Account::record_write, length, start_time).await;
+            Ok(())
         })
         .await
     }
@@ -311,7 +347,7 @@ impl File {
         elapsed_quota_wait: Duration,
     ) -> Result<()> {
         self.trace_call("write_back", async {
-            let handle = self.get_writable_handle()?;
+            let (handle, start_time) = (self.get_writable_handle()?, self.get_time());
             check_range(offset, data.len() as u64)?;
             if changed.iter().any(|run| run.end > data.len())
                 || origin.as_ref().is_some_and(|origin| origin.data.len() != data.len())
@@ -323,7 +359,8 @@ impl File {
                 changed.into_iter().map(|run| offset + run.start as u64..offset + run.end as u64).collect();
             let write =
                 handle.file.write_back(offset, data, runs, origin, handle.lock_epoch, elapsed_quota_wait);
-            self.record_write(write.await).inspect(|()| self.account.record_write(length))
+            self.record_write(write.await)
+                .inspect(|()| self.account.record_write(length, self.get_time() - start_time))
         })
         .await
     }
@@ -383,14 +420,18 @@ impl File {
 
     async fn append_record(&self, data: Bytes, expected_offset: Option<u64>) -> Result<Option<u64>> {
         self.trace_call("append_data", async {
-            let (handle, length) = (self.get_writable_handle()?, data.len());
+            let (handle, length, start_time) = (self.get_writable_handle()?, data.len(), self.get_time());
             if length as u64 > MAX_APPEND_SIZE {
                 return Err(Error::AppendTooLarge(length as u64));
             }
             let result = handle
                 .run_change(Box::pin(handle.file.append(data, expected_offset, handle.lock_epoch)))
                 .await;
-            Ok(self.record_write(result)?.inspect(|_| self.account.record_write(length)))
+            let offset = self.record_write(result)?;
+            if offset.is_some() {
+                self.complete_transfer(Account::record_write, length, start_time).await;
+            }
+            Ok(offset)
         })
         .await
     }

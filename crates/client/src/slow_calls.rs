@@ -186,7 +186,7 @@ impl LogLimiter {
 }
 
 pub(crate) struct CallTracer {
-    runtime: Runtime,
+    pub(crate) runtime: Runtime,
     transport: Arc<dyn Transport>,
     slow_call_count: AtomicU64,
     /// For the calls that have ended, and for those that wait.

@@ -1,6 +1,7 @@
 //! What a request is queued as.
 
 use stripefs_layout::KIB;
+use stripefs_protocol::metadata::JobShare;
 use stripefs_protocol::storage::CopyPriority;
 
 /// An application's request with at most this much file data never waits for credit.
@@ -56,6 +57,8 @@ impl From<CopyPriority> for Class {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Flow {
     pub class: Class,
+    /// Without one, the client counts as a job of its own.
+    pub job: Option<JobShare>,
     /// Any number that distinguishes the clients of one queue.
     pub client: u64,
     /// Any number that distinguishes a client's files, or their objects or shards.
@@ -65,7 +68,7 @@ pub struct Flow {
 impl Flow {
     /// Returns a flow of this node itself.
     pub fn new(class: impl Into<Class>, file: u64) -> Self {
-        Self { class: class.into(), client: 0, file }
+        Self { class: class.into(), job: None, client: 0, file }
     }
 
     /// Returns a flow of a client's own writes. Each number of earlier attempts gets an equal share of the credit, so a
@@ -75,6 +78,10 @@ impl Flow {
     }
 
     pub fn for_client(client: u64, file: u64) -> Self {
-        Self { class: Class::Application, client, file }
+        Self { class: Class::Application, job: None, client, file }
+    }
+
+    pub fn with_job(self, job: Option<JobShare>) -> Self {
+        Self { job, ..self }
     }
 }

@@ -1,4 +1,4 @@
-//! A weighted fair queue: by class, then client, then file.
+//! A weighted fair queue: by class, then job, then client, then file.
 //!
 //! Each level is self-clocked: it serves the member whose next item would finish first if all were served at once. So a
 //! small item of an idle flow, such as a reference or an activation, passes all bulk data.
@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::hash::Hash;
 
 use rustc_hash::FxHashMap;
+use stripefs_protocol::metadata::JobShare;
 
 use crate::{Class, Flow};
 
@@ -51,6 +52,27 @@ impl Key for Class {
 
     fn scale_cost(self, cost: u64) -> u64 {
         cost / self.get_weight()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum JobKey {
+    Job(JobShare),
+    Client(u64),
+}
+
+impl Key for JobKey {
+    fn from_flow(flow: Flow) -> Self {
+        flow.job.map_or(Self::Client(flow.client), Self::Job)
+    }
+
+    fn scale_cost(self, cost: u64) -> u64 {
+        match self {
+            Self::Job(JobShare { weight, .. }) => {
+                cost * u64::from(JobShare::DEFAULT_WEIGHT) / u64::from(weight.clamp(1, JobShare::MAX_WEIGHT))
+            }
+            Self::Client(_) => cost,
+        }
     }
 }
 
@@ -152,7 +174,7 @@ type Files<T> = Level<FileKey, VecDeque<(u64, T)>>;
 pub struct FairQueue<T, const MAX_UNSORTED_BYTES: u64 = 0> {
     /// Older than all items in `classes`.
     unsorted: VecDeque<(u64, T)>,
-    classes: Level<Class, Level<ClientKey, Files<T>>>,
+    classes: Level<Class, Level<JobKey, Level<ClientKey, Files<T>>>>,
     size: u64,
 }
 
@@ -200,7 +222,8 @@ impl<T, const MAX_UNSORTED_BYTES: u64> FairQueue<T, MAX_UNSORTED_BYTES> {
 
     /// Returns the items in no particular order.
     pub(crate) fn list_items(&self) -> impl Iterator<Item = &T> {
-        let clients = self.classes.members.values().flat_map(|class| class.queue.members.values());
+        let jobs = self.classes.members.values().flat_map(|class| class.queue.members.values());
+        let clients = jobs.flat_map(|job| job.queue.members.values());
         let files = clients.flat_map(|client| client.queue.members.values());
         self.unsorted.iter().chain(files.flat_map(|file| &file.queue)).map(|(_, item)| item)
     }
@@ -214,6 +237,27 @@ mod tests {
 
     fn push_items(queue: &mut FairQueue<Flow>, flow: Flow, count: usize) {
         (0..count).for_each(|_| queue.push_item(flow, MIB, flow));
+    }
+
+    #[test]
+    fn a_job_gets_its_weight_however_many_clients_it_has() {
+        let mut queue = FairQueue::<usize>::default();
+        // The last flow has no job.
+        let jobs = [(Some(100), 1000), (Some(300), 1), (Some(100), 2), (None, 1)];
+        for (index, (weight, client_count)) in jobs.into_iter().enumerate() {
+            let subject = stripefs_protocol::metadata::JobSubject::Job(index as u32);
+            for number in 0..1000 {
+                let flow = Flow::for_client(number % client_count, 0);
+                queue.push_item(
+                    flow.with_job(weight.map(|weight| JobShare { subject, weight })),
+                    1 << 20,
+                    index,
+                );
+            }
+        }
+        let mut counts = [0; 4];
+        (0..600).for_each(|_| counts[queue.pop_item().unwrap()] += 1);
+        assert_eq!(counts, [100, 300, 100, 100]);
     }
 
     #[test]
@@ -265,7 +309,11 @@ mod tests {
                 let (index, size) = (random >> 60, (random >> 32) % 3 * MIB);
                 let class = if index < 4 { Class::Application } else { Class::Scrub };
                 expected_sizes[index as usize].push_back(size);
-                queue.push_item(Flow { class, client: index & 1, file: index & 2 }, size, (index, size));
+                queue.push_item(
+                    Flow { class, job: None, client: index & 1, file: index & 2 },
+                    size,
+                    (index, size),
+                );
             } else if let Some(&(index, size)) = queue.peek_item() {
                 assert_eq!(queue.pop_item(), Some((index, size)));
                 assert_eq!(expected_sizes[index as usize].pop_front(), Some(size));

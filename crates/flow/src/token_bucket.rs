@@ -46,6 +46,14 @@ impl TokenBucket {
         Err(ready_time)
     }
 
+    /// Makes the rest of the earlier transfers' debt last as long as it takes at `new_rate`.
+    pub fn change_rate(&mut self, old_rate: u64, new_rate: u64, now: BootTime) {
+        if let Some(ready_time) = self.ready_time.as_mut().filter(|time| **time > now) {
+            let debt = (*ready_time - now).as_secs_f64() * old_rate as f64;
+            *ready_time = now + Duration::from_secs_f64(debt / new_rate.max(1) as f64);
+        }
+    }
+
     pub fn refund_bytes(&mut self, size: u64, rate: u64) {
         let nanoseconds = get_transfer_time(size, rate).as_nanos() as u64;
         self.ready_time = self.ready_time.map(|time| BootTime(time.0.saturating_sub(nanoseconds)));

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use stripefs_client::{Account, Client, find_slurm_job};
 
 use crate::inspection::Thread;
+use crate::request::Caller;
 
 /// A thread's job is looked up again after this time, because its ID may have been reused.
 const ACCOUNT_LIFETIME: Duration = Duration::from_secs(10);
@@ -90,18 +91,39 @@ impl Accounting {
         account
     }
 
-    /// Returns the start time for [`Self::end_request`]. Open files count their own reads and writes.
-    pub(crate) fn begin_request(&self, class: RequestClass, thread_id: u32, uid: u32) -> Instant {
-        // The kernel sends a release in the background, without a caller.
-        if matches!(class, RequestClass::Lock | RequestClass::Metadata) && (thread_id, uid) != (0, 0) {
-            self.get_account(thread_id, uid).record_metadata_call();
+    /// Precedes a call on a name or a directory. No other client waits for those, unlike for a close, a sync or an unlock.
+    pub(crate) async fn wait_for_limits(&self, caller: &Caller) {
+        let account = self.get_account(caller.thread_id, caller.uid);
+        // A recall can wait for the calls of this process on its own mount.
+        let is_own_call =
+            || caller.get_thread().find_main_thread().is_some_and(|main| main.0 == std::process::id());
+        if account.is_limited() && !is_own_call() {
+            self.client.wait_for_limits(&account).await;
         }
-        self.metrics.running_count.inc();
-        Instant::now()
     }
 
-    pub(crate) fn end_request(&self, class: RequestClass, start_time: Instant) {
+    /// Returns the values for [`Self::end_request`]. Open files count their own reads and writes.
+    pub(crate) fn begin_request(
+        &self,
+        class: RequestClass,
+        thread_id: u32,
+        uid: u32,
+    ) -> (Instant, Option<Account>) {
+        // The kernel sends a release in the background, without a caller.
+        let is_counted =
+            matches!(class, RequestClass::Lock | RequestClass::Metadata) && (thread_id, uid) != (0, 0);
+        let account =
+            is_counted.then(|| self.get_account(thread_id, uid)).inspect(Account::record_metadata_call);
+        self.metrics.running_count.inc();
+        (Instant::now(), account)
+    }
+
+    pub(crate) fn end_request(&self, class: RequestClass, start_time: Instant, account: Option<Account>) {
+        let duration = start_time.elapsed();
         self.metrics.running_count.dec();
-        self.durations[class as usize].observe(start_time.elapsed().as_secs_f64());
+        self.durations[class as usize].observe(duration.as_secs_f64());
+        if let Some(account) = account.filter(|_| class == RequestClass::Metadata) {
+            account.record_metadata_latency(duration);
+        }
     }
 }

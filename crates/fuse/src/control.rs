@@ -10,6 +10,7 @@
 //! | `system.stripefs.archive.N` | page `N` of an `Option<ArchiveState>` | starts a restore, with an `Option<u64>` as its bandwidth limit |
 //! | `system.stripefs.refusal.N` | page `N` of an `Option<String>`: why the user's last striping was refused | |
 //! | `system.stripefs.quota.N` | page `N` of a [`QuotaReport`] | |
+//! | `system.stripefs.job.ID` | the [`JobReport`] of the caller's part of a Slurm job, without pages | |
 //! | `system.stripefs.find.HEX` | the [`FoundEntry`] list for the filter and cursor that `HEX` encodes, without pages | |
 //!
 //! Each value is a format version byte and then postcard data. A report can exceed the kernel's limit of
@@ -26,7 +27,7 @@ use stripefs_client::{Bytes, FileId, Striping, StripingReport};
 use stripefs_layout::StripingError;
 use stripefs_protocol::compute_checksum;
 use stripefs_protocol::metadata::{
-    ArchiveState, FileFilter, FoundEntry, MAX_NAME_LENGTH, QuotaReport, SearchCursor,
+    ArchiveState, FileFilter, FoundEntry, JobReport, MAX_NAME_LENGTH, QuotaReport, SearchCursor,
 };
 
 /// Changes with the encoding of any type in a value.
@@ -36,6 +37,7 @@ const STRIPING_PREFIX: &str = "system.stripefs.striping.";
 const ARCHIVE_PREFIX: &str = "system.stripefs.archive.";
 const REFUSAL_PREFIX: &str = "system.stripefs.refusal.";
 const QUOTA_PREFIX: &str = "system.stripefs.quota.";
+const JOB_PREFIX: &str = "system.stripefs.job.";
 const FIND_PREFIX: &str = "system.stripefs.find.";
 /// The mount answers these two without any server. The first has [`crate::MountOptions::format_fixed_options`] as text.
 pub(crate) const OPTIONS_ATTRIBUTE: &[u8] = b"system.stripefs.options";
@@ -125,6 +127,20 @@ pub fn get_quotas(path: &Path) -> Result<QuotaReport, ControlError> {
     read_value(path, |page_index| read_attribute(path, &format!("{QUOTA_PREFIX}{page_index}")))
 }
 
+/// Returns what the caller's processes have done in the Slurm job `job`, in the cluster of `path`. Root sees all users.
+pub fn get_job(path: &Path, job: u32) -> Result<JobReport, ControlError> {
+    get_file_identity(path)?;
+    match read_attribute(path, &format!("{JOB_PREFIX}{job}")) {
+        Err(ControlError::NotStripefs(_)) => Ok(None),
+        result => result.map(|value| decode_value(&value)),
+    }?
+    .ok_or_else(|| ControlError::UnknownFormat(path.into()))
+}
+
+pub(crate) fn encode_job(report: &JobReport) -> Result<Bytes, Errno> {
+    encode_value(report).map(Bytes::from).map_err(|_| Errno::EIO)
+}
+
 /// Returns one page of a search in the tree at `path`.
 pub fn find_files(
     path: &Path,
@@ -207,6 +223,7 @@ pub(crate) enum VirtualAttribute {
     Archive { page_index: usize },
     Refusal { page_index: usize },
     Quota { page_index: usize },
+    Job(u32),
     Find { filter: FileFilter, cursor: Option<SearchCursor> },
 }
 
@@ -220,6 +237,7 @@ impl VirtualAttribute {
             .or_else(|| parse_index(ARCHIVE_PREFIX).map(|page_index| Self::Archive { page_index }))
             .or_else(|| parse_index(REFUSAL_PREFIX).map(|page_index| Self::Refusal { page_index }))
             .or_else(|| parse_index(QUOTA_PREFIX).map(|page_index| Self::Quota { page_index }))
+            .or_else(|| name.strip_prefix(JOB_PREFIX)?.parse().ok().map(Self::Job))
             .or_else(|| Self::parse_search(name.strip_prefix(FIND_PREFIX)?))
     }
 
@@ -281,6 +299,7 @@ mod tests {
             .add_root::<(FileFilter, Option<SearchCursor>)>("search")
             .add_root::<Vec<FoundEntry>>("search result")
             .add_root::<QuotaReport>("quotas")
+            .add_root::<JobReport>("job")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/control.schema"));
     }
 

@@ -311,7 +311,7 @@ impl RequestRunner {
             request: Arc::default(),
         };
         let (client, accounting) = (self.client.clone(), self.accounting.clone());
-        let start_time = accounting.begin_request(class, caller.thread_id, caller.uid);
+        let (start_time, account) = accounting.begin_request(class, caller.thread_id, caller.uid);
         let (id, requests) = (request.request_id(), self.requests.clone());
         requests.lock().insert(id, caller.request.clone());
         let journal = client.open_journal(caller.request_id, caller.is_resent);
@@ -330,7 +330,7 @@ impl RequestRunner {
             // Until now, the kernel could have resent the request.
             drop(journal);
             caller.request.held_values.lock().clear();
-            accounting.end_request(class, start_time);
+            accounting.end_request(class, start_time, account);
             requests.lock().remove(&id);
             _ = caller.request.reply.set(());
         });

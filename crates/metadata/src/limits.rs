@@ -136,6 +136,12 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
                 names.try_for_each(|name| check_limit("name length", name.len(), MAX_LABEL_LENGTH))
             })
         }
+        Session(SessionRequest::ReportJobs(request)) => {
+            check_limit("row count", request.rows.len(), ReportJobs::MAX_ROW_COUNT)
+        }
+        Administration(AdministrationRequest::SetJobLimits(request)) => {
+            check_limit("weight", request.weight.unwrap_or(0).into(), JobShare::MAX_WEIGHT.into())
+        }
         Session(SessionRequest::ReportActivity(request)) => {
             check_limit("row count", request.rows.len(), ReportActivity::MAX_ROW_COUNT)
         }

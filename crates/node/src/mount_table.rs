@@ -9,7 +9,8 @@ use rustix::mount::{UnmountFlags, unmount};
 pub use stripefs_fuse::mount_table::MountEntry;
 use stripefs_fuse::mount_table::{self, OWN_MOUNT_TABLE};
 
-fn list_mounts() -> Result<Vec<MountEntry>> {
+/// Returns the stripefs mounts of this process.
+pub fn list_mounts() -> Result<Vec<MountEntry>> {
     mount_table::list_mounts(OWN_MOUNT_TABLE.as_ref())
         .with_context(|| format!("cannot read {OWN_MOUNT_TABLE}"))
 }

@@ -35,10 +35,32 @@ impl Frame {
         Self { header: header.into(), attachments: ATTACHMENTS.take().unwrap_or_default() }
     }
 
-    pub fn decode<T: DeserializeOwned>(mut self) -> Result<T, DecodeError> {
+    /// Adds a value without payloads after the message. [`Self::decode`] ignores it.
+    pub fn append_trailer<T: Serialize>(&mut self, trailer: &T) {
+        let header = postcard::to_extend(trailer, Vec::from(std::mem::take(&mut self.header)));
+        self.header = header.expect("a trailer contains only encodable values").into();
+    }
+
+    pub fn decode<T: DeserializeOwned>(self) -> Result<T, DecodeError> {
+        self.decode_header(|header| postcard::from_bytes(header))
+    }
+
+    pub fn decode_with_trailer<T: DeserializeOwned, U: DeserializeOwned>(
+        self,
+    ) -> Result<(T, Option<U>), DecodeError> {
+        self.decode_header(|header| {
+            let (message, rest) = postcard::take_from_bytes(header)?;
+            Ok((message, (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?))
+        })
+    }
+
+    fn decode_header<T>(
+        mut self,
+        decode: impl FnOnce(&[u8]) -> postcard::Result<T>,
+    ) -> Result<T, DecodeError> {
         self.attachments.reverse();
         ATTACHMENTS.set(Some(self.attachments));
-        let message = postcard::from_bytes(&self.header);
+        let message = decode(&self.header);
         ATTACHMENTS.take();
         Ok(message?)
     }

@@ -311,7 +311,8 @@ impl Cluster {
         let pid = self.client_processes.lock().len() as u32;
         self.client_processes.lock().push(process.clone());
         let description = ClientDescription { host_name: format!("{host:?}"), mount_point, pid };
-        let options = SessionOptions { wait_policy, description, uid: Some(0), job: None };
+        let job = [None, Some(1), Some(2)][pid as usize % 3];
+        let options = SessionOptions { wait_policy, description, uid: Some(0), job };
         let client = Client::start(
             process.get_runtime(),
             transport,

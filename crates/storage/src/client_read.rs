@@ -29,7 +29,7 @@ struct Progress {
 
 pub(crate) struct ClientRead {
     access: ObjectAccess,
-    client: u64,
+    flow: Flow,
     range: Range<u64>,
     pub is_leased: bool,
     /// An incomplete primary was not sure to have the newest bytes of the range.
@@ -43,10 +43,10 @@ pub(crate) struct ClientRead {
 }
 
 impl ClientRead {
-    pub fn new(Read { access, range, is_leased }: Read, client: u64) -> Arc<Self> {
+    pub fn new(Read { access, range, is_leased }: Read, flow: Flow) -> Arc<Self> {
         Arc::new(Self {
             access,
-            client,
+            flow,
             range,
             is_leased,
             needs_complete_replica: AtomicBool::new(false),
@@ -83,7 +83,7 @@ impl ClientRead {
     /// Repeats a leased read with a confirmation, and any other once the primary is complete.
     fn submit_again(&self, target: Arc<Target>, responder: Responder) {
         let (access, range) = (self.access, self.range.clone());
-        let read = Self::new(Read { access, range, is_leased: false }, self.client);
+        let read = Self::new(Read { access, range, is_leased: false }, self.flow);
         read.needs_complete_replica.store(!self.is_leased, Ordering::Relaxed);
         let token = Token { responder, continuation: Continuation::Read(read) };
         // A runtime may have run the caller under the replica's lock.
@@ -136,7 +136,7 @@ impl ClientRead {
     }
 
     fn submit_read(&self, target: Arc<Target>, read: impl FnOnce() + Send + 'static) {
-        let flow = Flow::for_client(self.client, self.access.capability.file.0);
+        let flow = self.flow;
         target.submit_data_read(flow, self.range.end - self.range.start, read);
     }
 

@@ -286,16 +286,18 @@ impl Drop for StorageServer {
 impl Service for StorageServer {
     fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
         let size = count_attached_bytes(&request);
-        let request = match request.decode() {
-            Ok(request) => request,
+        let (request, job) = match request.decode_with_trailer() {
+            Ok(decoded) => decoded,
             Err(error) => {
                 return respond_with_error(responder, StorageError::InvalidRequest(error.to_string()));
             }
         };
+        let get_flow = |file| Flow::for_client(peer.get_host_key(), file).with_job(job);
         let responder = match request {
-            StorageRequest::Mutate(Mutate { access, .. }) | StorageRequest::Read(Read { access, .. }) => {
-                self.node.link.limit_responder(Flow::for_client(0, access.replica.0), size, responder)
-            }
+            StorageRequest::Mutate(Mutate { access, .. }) | StorageRequest::Read(Read { access, .. }) => self
+                .node
+                .link
+                .limit_responder(Flow::for_client(0, access.replica.0).with_job(job), size, responder),
             _ => responder,
         };
         let is_signed = |capability: &Capability| self.capability_key.is_signer_of(capability);
@@ -333,7 +335,8 @@ impl Service for StorageServer {
             }
             StorageRequest::Read(read) => {
                 let kind = check_range(&read.range, MAX_STRIPE_SIZE).map(|()| RequestKind::ReadData);
-                let (access, read) = (read.access, ClientRead::new(read, peer.get_host_key()));
+                let access = read.access;
+                let read = ClientRead::new(read, get_flow(access.capability.file.0));
                 self.submit_client_request(access, kind, Continuation::Read(read), responder);
             }
             StorageRequest::MapObject(map) => {
@@ -390,14 +393,18 @@ impl Service for StorageServer {
             StorageRequest::PutFragment(call) => {
                 let check = shards::check_put(&self.capability_key, peer, &call);
                 match check.and_then(|()| self.find_target(call.location.target)) {
-                    Ok(target) => shards::put_fragment(target, peer, call, responder),
+                    Ok(target) => {
+                        shards::put_fragment(target, get_flow(call.location.replica.0), call, responder)
+                    }
                     Err(error) => respond_with_error(responder, error),
                 }
             }
             StorageRequest::ReadFragment(call) => {
                 let check = shards::check_read(&self.capability_key, peer, &call);
                 match check.and_then(|()| self.find_target(call.location.target)) {
-                    Ok(target) => shards::read_fragment(target, peer, call, responder),
+                    Ok(target) => {
+                        shards::read_fragment(target, get_flow(call.location.replica.0), call, responder)
+                    }
                     Err(error) => respond_with_error(responder, error),
                 }
             }

@@ -10,7 +10,6 @@ use std::{iter, mem};
 
 use bytes::Bytes;
 use stripefs_coding::get_data_count;
-use stripefs_flow::Flow;
 use stripefs_layout::BootTime;
 use stripefs_protocol::coding::{ReferenceSlice, SHARED_OWNER};
 use stripefs_protocol::metadata::DelayCause;
@@ -276,8 +275,10 @@ impl OpenFile {
     async fn store_shared_codeword(self: &Arc<Self>, parts: &[&[u8]]) -> Option<ReferenceSlice> {
         let (shards, size) = (&self.context.shards, parts.iter().map(|part| part.len()).sum());
         self.get_view().groups.iter().find_map(|group| get_data_count(group, size))?;
-        let credit =
-            shards.credits.acquire_codeword_credit(Flow::for_attempt(self.id.0, 0), size as u64).await;
+        let credit = shards
+            .credits
+            .acquire_codeword_credit(self.context.create_write_flow(self.id, 0), size as u64)
+            .await;
         let view = self.get_view();
         view.is_writable(0..0).then_some(())?;
         let (access, data) = (self.access_shards(&view, SHARED_OWNER), parts.concat().into());

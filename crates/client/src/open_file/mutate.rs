@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use stripefs_call_journal::MutationStep;
-use stripefs_flow::{Credit, Flow, MAX_SMALL_BYTES, SendCredit};
+use stripefs_flow::{Credit, MAX_SMALL_BYTES, SendCredit};
 use stripefs_layout::{ObjectId, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::WriteId;
@@ -209,7 +209,7 @@ impl OpenFile {
                 held_credit = None;
                 let size = coded_write.count_unstored_bytes(&view, get_inline_size(&mutation.operation));
                 if size > 0 && codeword_credit.is_none() {
-                    let flow = Flow::for_attempt(self.id.0, transfer_count);
+                    let flow = context.create_write_flow(self.id, transfer_count);
                     let credits = &context.shards.credits;
                     codeword_credit = Some(match coded_generation {
                         Some(generation) if generation < view.get_generation() => {
@@ -239,7 +239,7 @@ impl OpenFile {
             let operation = reference.unwrap_or_else(|| mutation.operation.clone());
             let lane = view.choose_lane(object, &operation);
             let size = get_inline_size(&operation);
-            let flow = Flow::for_attempt(self.id.0, transfer_count);
+            let flow = context.create_write_flow(self.id, transfer_count);
             let preparation = async {
                 let credit = match held_credit.filter(|(primary, _)| *primary == target.route.primary) {
                     Some((_, credit)) => credit,

@@ -174,6 +174,7 @@ impl Context {
         // The next holder of the session's locks must not be overwritten.
         self.wait_for_all_changes().await;
         let Some(session) = session else { return Ok(()) };
+        Box::pin(self.send_last_job_report(&session)).await;
         self.send_close(&session).await
     }
 
@@ -192,6 +193,7 @@ impl Context {
                 () = self.renew_until_end(&session) => {}
                 () = self.renew_leases(&session) => {}
                 () = self.report_activity(&session) => {}
+                never = self.report_jobs(&session) => never,
                 never = self.report_version(&session) => never,
                 never = self.metadata.maintain_connections() => never,
             }

@@ -79,6 +79,7 @@ impl FileSystem {
             .wait_for_deferred_pages(location.offset..location.offset.saturating_add(length as u64))
             .await;
         let data = read_known_bytes(&open_file.file, location.offset, length).await.map_err(to_errno)?;
+        open_file.file.wait_for_limits(data.len() as u64).await;
         if !data.is_empty() {
             open_file.inode.prepare_read_reply(location.offset + data.len() as u64).await?;
             open_file.inode.fill_mapped_buffers(caller.get_thread(), transfer, &data).await?;
@@ -131,6 +132,13 @@ impl FileSystem {
         inode.run_change(ChangeExtent::Range(start..start.saturating_add(length)), pin!(write_data)).await?;
         write.complete_write(start..start + length).await;
         location.complete_transfer(&open_file, length).await
+    }
+
+    /// Follows a program's write of `size` bytes. A write-back is never delayed, because a recall can wait for it.
+    pub(crate) async fn wait_for_limits(&self, handle: FileHandle, size: u64) {
+        if let Ok(open_file) = self.files.get(handle) {
+            open_file.file.wait_for_limits(size).await;
+        }
     }
 
     /// Every write is durable when it returns, so this only waits until other mounts have dropped the pages that

@@ -74,6 +74,9 @@ impl FileSystem {
             Some(VirtualAttribute::Quota { page_index }) => {
                 control::encode_page(&self.client.get_quotas(user, file).await.map_err(to_errno)?, page_index)
             }
+            Some(VirtualAttribute::Job(job)) => {
+                control::encode_job(&Box::pin(self.client.get_job(job, user.uid)).await.map_err(to_errno)?)
+            }
             Some(VirtualAttribute::Find { filter, cursor }) => {
                 let request = FindFiles { user: user.clone(), root: file, cursor, filter };
                 control::encode_entries(&Box::pin(self.client.find_files(request)).await.map_err(to_errno)?)

@@ -16,8 +16,8 @@ use super::pending_work::find_pending_work;
 use crate::failure::Result;
 use crate::namespace;
 use crate::namespace::imports::{ImportChange, list_imports};
-use crate::state::Change;
 use crate::state::tables::get_counters;
+use crate::state::{Change, job_limits};
 
 impl Leader {
     pub async fn answer_administration_request(&self, request: AdministrationRequest) -> Result<Frame> {
@@ -31,6 +31,12 @@ impl Leader {
             }
             Request::ListUnreadableFiles(request) => {
                 encode_response::<ListUnreadableFiles>(controller.list_unreadable_files(request).await?)
+            }
+            Request::SetJobLimits(request) => {
+                encode_response::<SetJobLimits>(self.commit_change(Change::SetJobLimits(request)).await?)
+            }
+            Request::ListJobLimits(_) => {
+                encode_response::<ListJobLimits>(self.read_applied_state(job_limits::list_limits).await?)
             }
             Request::SetQuota(request) => encode_response::<SetQuota>(self.set_quota(request).await?),
             Request::ListQuotas(ListQuotas { subject }) => {

@@ -259,6 +259,10 @@ impl Leader {
                 self.reports.lock().record_slow_calls(report, self.runtime.get_boot_time());
                 encode_response::<ReportSlowCalls>(())
             }
+            Request::ReportJobs(report) => {
+                encode_response::<ReportJobs>(Box::pin(self.record_job_usage(report)).await?)
+            }
+            Request::GetJob(request) => encode_response::<GetJob>(Box::pin(self.get_job(request)).await?),
             Request::ReportActivity(report) => {
                 self.record_activity(report);
                 encode_response::<ReportActivity>(())

@@ -33,7 +33,7 @@ use super::shared_sizes::SharedSizes;
 use super::truncate_gates::TruncateGates;
 use super::upgrade::ServerVersions;
 use crate::failure::{Failure, Result};
-use crate::session::{LockWaiters, ReportTable, SessionTable};
+use crate::session::{JobTable, LockWaiters, ReportTable, SessionTable};
 use crate::state::tables::{OPEN_FILES, RETAINED_FILES, SESSIONS};
 use crate::state::{Change, Command, Reply, check_schema};
 
@@ -69,6 +69,7 @@ pub(super) struct Leader {
     point_reads: PointReads,
     proposal_credits: Arc<CreditPool>,
     pub reports: Mutex<ReportTable>,
+    pub jobs: Mutex<JobTable>,
     /// The credential names that were revoked when the term began.
     pub initial_revoked_names: BTreeSet<String>,
 }
@@ -220,6 +221,7 @@ impl Leader {
             truncate_gates: TruncateGates::default(),
             point_reads: PointReads::default(),
             reports: Mutex::default(),
+            jobs: Mutex::default(),
             leases,
             deadlines: Deadlines::default(),
             open_file_commits: Rounds::default(),

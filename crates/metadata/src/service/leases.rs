@@ -81,6 +81,7 @@ impl Conflicts {
             | Change::FinalizeUpgrade
             | Change::StartMigration(_)
             | Change::PauseMigrations(_)
+            | Change::SetJobLimits(_)
             | Change::SetCopyCount(_)
             | Change::StartArchiveAction(_)
             | Change::SetFileLock { .. }

@@ -12,6 +12,7 @@ mod file_locks;
 mod file_times;
 mod grants;
 mod imports;
+mod jobs;
 mod leader;
 mod leases;
 mod maintenance;

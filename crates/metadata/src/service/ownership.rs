@@ -28,6 +28,7 @@ fn get_actors(request: &MetadataRequest) -> (Option<SessionId>, Option<LeaseHold
             | SessionRequest::RequestAllowance(RequestAllowance { session, .. })
             | SessionRequest::CloseSession(CloseSession { session })
             | SessionRequest::ReportActivity(ReportActivity { session, .. })
+            | SessionRequest::ReportJobs(ReportJobs { session, .. })
             | SessionRequest::ReportSlowCalls(ReportSlowCalls { session, .. })
             | SessionRequest::SetFileLock(SetFileLock { lock: FileLock { session, .. }, .. }),
         ) => (Some(*session), None),

@@ -2,6 +2,7 @@
 
 pub(crate) mod clock;
 pub(crate) mod file_locks;
+pub(crate) mod job_limits;
 pub(crate) mod lock_index;
 pub(crate) mod open_files;
 pub(crate) mod replies;
@@ -28,8 +29,8 @@ use stripefs_layout::{ClientId, ClusterVersion, FileId, ServerId, SessionId, Tim
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
     Create, FileError, Link, MetadataError, Name, OpenSession, PauseMigrations, Rename, RequestId,
-    ResetTimes, SetAttributes, SetCopyCount, SetExtendedAttribute, SetFileLock, SetQuota, SetStriping,
-    StartArchiveAction, StartMigration, Unlink,
+    ResetTimes, SetAttributes, SetCopyCount, SetExtendedAttribute, SetFileLock, SetJobLimits, SetQuota,
+    SetStriping, StartArchiveAction, StartMigration, Unlink,
 };
 use tables::{CAPABILITY_KEY, LEADER_TERM};
 
@@ -120,6 +121,7 @@ pub(crate) enum Change {
     FinalizeUpgrade,
     RecordClock(clock::ClockRecord),
     Import(ImportChange),
+    SetJobLimits(SetJobLimits),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,6 +197,7 @@ impl Change {
             | Self::SetExtendedAttribute(SetExtendedAttribute { id, .. })
             | Self::SetAcl(SetExtendedAttribute { id, .. })
             | Self::SetQuota(SetQuota { id, .. })
+            | Self::SetJobLimits(SetJobLimits { id, .. })
             | Self::SetStriping(SetStriping { id, .. })
             | Self::StartMigration(StartMigration { id, .. })
             | Self::PauseMigrations(PauseMigrations { id, .. })
@@ -334,6 +337,7 @@ fn apply_change(
             encode_response(namespace::set_extended_attribute(transaction, &request, now))
         }
         Change::SetAcl(request) => encode_response(namespace::set_acl(transaction, &request, now)),
+        Change::SetJobLimits(request) => encode_response(job_limits::set_limits(transaction, &request)),
         Change::SetQuota(request) => encode_response(quota::set_quota(transaction, &request)),
         Change::CountQuotaUsage { after } => encode_response(quota::count_entries(transaction, after, false)),
         Change::CountLinkedFiles { after } => encode_response(quota::count_entries(transaction, after, true)),

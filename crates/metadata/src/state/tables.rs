@@ -8,7 +8,7 @@ use stripefs_consensus::{StoreError, Table, Transaction, View};
 use stripefs_layout::{ClientId, FileId, ServerId, SessionId};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::import::ImportId;
-use stripefs_protocol::metadata::FileLock;
+use stripefs_protocol::metadata::{FileLock, JobLimits, JobSubject};
 
 use super::clock::ClockRecord;
 use super::lock_index::{ClassKey, OwnerKey};
@@ -64,6 +64,8 @@ pub(crate) const CLOCK: Table<(), ClockRecord> = Table::new(45);
 pub(crate) const IMPORTS: Table<ImportId, ImportRecord> = Table::new(103);
 /// Keyed by the inode number in the source. An import needs its rows until it is published.
 pub(crate) const SOURCE_INODES: Table<(ImportId, u64), ImportedInode> = Table::new(104);
+/// Keyed by the kind and ID of the subject.
+pub(crate) const JOB_LIMITS: Table<(u8, u64), (JobSubject, JobLimits)> = Table::new(91);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Counters {

@@ -271,6 +271,7 @@ fn commands_and_rows_keep_their_encoding() {
         RETENTIONS RETAINED_FILES OWNED_LOCKS CLASSIFIED_LOCKS LOCK_CLASSES SESSION_LOCK_COUNTS SERVER_CREDENTIALS
         OPEN_FILES SWEEP_TIMER CLOCK
         IMPORTS SOURCE_INODES
+        JOB_LIMITS
     };
     assert_eq!(
         table_count,

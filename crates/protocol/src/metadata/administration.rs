@@ -12,6 +12,7 @@ use stripefs_layout::{
 
 use super::consistency::*;
 use super::data_status::*;
+use super::jobs::*;
 use super::monitoring::*;
 use super::quota::*;
 use super::scheduling::*;
@@ -76,6 +77,8 @@ define_requests! {
         PublishImport => (),
         RemoveImport => bool,
         ListImports => Vec<ImportStatus>,
+        SetJobLimits => (),
+        ListJobLimits => Vec<(JobSubject, JobLimits)>,
     }
 }
 

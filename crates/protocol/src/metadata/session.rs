@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use stripefs_layout::{ClientId, FileId, Generation, SessionId};
 
 use super::{
-    ClientDescription, FileLock, LayoutLock, MetadataError, MetadataRequest, ReportActivity, ReportSlowCalls,
-    RequestAllowance, RequestId,
+    ClientDescription, FileLock, GetJob, LayoutLock, MetadataError, MetadataRequest, ReportActivity,
+    ReportJobs, ReportSlowCalls, RequestAllowance, RequestId,
 };
 use crate::define_requests;
 
@@ -25,6 +25,8 @@ define_requests! {
         RequestAllowance => super::QuotaDecision,
         HoldGeneration => (),
         ReportSlowCalls => (),
+        ReportJobs => Vec<super::JobAllotment>,
+        GetJob => super::JobReport,
     }
 }
 

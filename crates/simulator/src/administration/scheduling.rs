@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use stripefs_client::{Error, FileId, StripingReport};
 use stripefs_protocol::metadata::{
-    CancelRebalance, Discrepancy, MetadataError, PauseMigrations, PlanRebalance, SetCopyCount,
-    StartRebalance, VerifyReplica,
+    CancelRebalance, Discrepancy, JobSubject, MetadataError, PauseMigrations, PlanRebalance, SetCopyCount,
+    SetJobLimits, StartRebalance, VerifyReplica,
 };
 use stripefs_protocol::verification::{CodewordDefect, VerificationDepth, VerifyCodewords};
 
@@ -21,6 +21,7 @@ enum Command {
     ChangeCopyCount,
     VerifyCopies,
     VerifyFragments,
+    LimitJob,
 }
 
 impl Administrator<'_> {
@@ -35,6 +36,7 @@ impl Administrator<'_> {
             ChangeCopyCount,
             VerifyCopies,
             VerifyFragments,
+            LimitJob,
         ]);
         tracing::info!("command {command:?}");
         cluster.recorder.count_event("command", command);
@@ -75,7 +77,16 @@ impl Administrator<'_> {
                     Err(error) => return Err(error),
                 }
             }
-            ChangeCopyCount => {}
+            // The time that a limit adds to a call would count as a stall, so these add little.
+            LimitJob if cluster.is_finalized() => {
+                let subject = *cluster.get_random().choose_item(&[JobSubject::Job(1), JobSubject::User(0)]);
+                let weight = Some(*cluster.get_random().choose_item(&[0, 50, 200]));
+                for rates in [[Some(256 << 20), Some(2000)], [Some(0); 2]] {
+                    administration.call_with_id(|id| SetJobLimits { id, subject, weight, rates }).await?;
+                    cluster.sleep_randomly(1.0..3000.0).await;
+                }
+            }
+            ChangeCopyCount | LimitJob => {}
             VerifyFragments => self.verify_codewords(file.id).await?,
             VerifyCopies => {
                 let StripingReport::File { objects, .. } = self.client.get_striping(file.id).await? else {

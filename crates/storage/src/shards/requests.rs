@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 
 use stripefs_engine::{FragmentWriter, ShardChange, StoreError};
 use stripefs_flow::{Credit, Flow};
-use stripefs_layout::{GIB, MAX_STRIPE_SIZE, ReplicaId};
+use stripefs_layout::{GIB, MAX_STRIPE_SIZE};
 use stripefs_protocol::coding::{FreeFragments, PutFragment, ReadFragment, ShardLoad};
 use stripefs_protocol::history::Data;
 use stripefs_protocol::storage::{CopyPriority, StorageError};
@@ -57,17 +57,14 @@ pub(crate) fn check_read(key: &CapabilityKey, peer: &Peer, call: &ReadFragment) 
     check_range(&(call.range.start.into()..call.range.end.into()), MAX_STRIPE_SIZE)
 }
 
-fn get_flow(peer: &Peer, priority: Option<CopyPriority>, replica: ReplicaId) -> Flow {
-    priority.map_or_else(
-        || Flow::for_client(peer.get_host_key(), replica.0),
-        |priority| Flow::new(priority, replica.0),
-    )
+fn choose_flow(client_flow: Flow, priority: Option<CopyPriority>) -> Flow {
+    priority.map_or(client_flow, |priority| Flow::new(priority, client_flow.file))
 }
 
 /// `call` must have passed [`check_put`].
-pub(crate) fn put_fragment(target: &Arc<Target>, peer: &Peer, call: PutFragment, responder: Responder) {
+pub(crate) fn put_fragment(target: &Arc<Target>, client_flow: Flow, call: PutFragment, responder: Responder) {
     let (size, owner) = (call.data.get_length(), target.clone());
-    let flow = get_flow(peer, call.priority, call.location.replica);
+    let flow = choose_flow(client_flow, call.priority);
     // A fragment that waits for the link or for credit is load too.
     target.queued_bytes.fetch_add(size, Ordering::Relaxed);
     target.node.link.queue_transfer(Direction::Receive, flow, size, move || {
@@ -122,8 +119,13 @@ fn store_fragment(target: &Arc<Target>, call: PutFragment, credit: Credit, respo
 }
 
 /// `call` must have passed [`check_read`].
-pub(crate) fn read_fragment(target: &Arc<Target>, peer: &Peer, call: ReadFragment, responder: Responder) {
-    let (target, flow) = (target.clone(), get_flow(peer, call.priority, call.location.replica));
+pub(crate) fn read_fragment(
+    target: &Arc<Target>,
+    client_flow: Flow,
+    call: ReadFragment,
+    responder: Responder,
+) {
+    let (target, flow) = (target.clone(), choose_flow(client_flow, call.priority));
     // One thread reads and replies, which saves a hop back to a task. An application's read is hedged instead.
     if call.priority.is_none() {
         return submit_fragment_read(target, flow, call, |result| responder.respond::<ReadFragment>(result));

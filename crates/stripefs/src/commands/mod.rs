@@ -3,6 +3,7 @@
 mod archiving;
 mod demo;
 mod inspection;
+mod job;
 mod nodes;
 mod placement;
 mod quota;
@@ -89,6 +90,9 @@ enum Command {
     /// Limit the bytes and files of directory trees, users and groups
     #[command(subcommand)]
     Quota(quota::QuotaCommand),
+    /// Limit Slurm jobs and users, and show what a job has done
+    #[command(subcommand)]
+    Job(job::JobCommand),
     Top(top::TopArguments),
     /// List clients and their locks, and evict them
     #[command(subcommand)]
@@ -140,6 +144,7 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
         Command::Status(arguments) => run_async(arguments.run_command(&selector)),
         Command::Find(arguments) => run_async(arguments.run_command(&selector)),
         Command::Quota(command) => run_async(command.run_command(&selector)),
+        Command::Job(command) => run_async(command.run_command(&selector)),
         Command::Df(arguments) => run_async(arguments.run_command(&selector)),
         Command::Top(arguments) => run_async(arguments.run_command(&selector)),
         Command::Client(command) => run_async(command.run_command(&selector)),

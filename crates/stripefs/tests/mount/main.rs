@@ -22,6 +22,7 @@ mod held_truncates;
 mod helpers;
 mod import;
 mod inherited_files;
+mod jobs;
 mod locks;
 mod lost_lease;
 mod mapped_end;

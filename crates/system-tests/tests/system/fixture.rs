@@ -339,7 +339,7 @@ impl Cluster {
         self.connect_client(SessionOptions { wait_policy, description, ..Default::default() })
     }
 
-    fn connect_client(&self, options: SessionOptions) -> (Client, Arc<Link>) {
+    pub fn connect_client(&self, options: SessionOptions) -> (Client, Arc<Link>) {
         let link = self.create_link(Role::Administrator, 200);
         (Client::start(self.runtime.clone(), link.clone(), vec![get_address(METADATA_HOST)], options), link)
     }

@@ -20,6 +20,7 @@ mod frequent_truncates;
 mod hot_files;
 mod import;
 mod inventory;
+mod jobs;
 mod no_spare_domain;
 mod old_state;
 mod own_changes;

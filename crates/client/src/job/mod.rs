@@ -1,0 +1,58 @@
+//! The shares, limits and statistics of the jobs on this client.
+
+mod report;
+mod slurm;
+mod state;
+mod transport;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+pub use slurm::find_slurm_job;
+pub(crate) use state::JobState;
+use stripefs_flow::Flow;
+use stripefs_layout::FileId;
+use stripefs_protocol::metadata::JobOwner;
+use tokio::sync::Notify;
+pub(crate) use transport::JobTransport;
+
+use crate::Account;
+use crate::activity::WeakAccount;
+
+#[derive(Default)]
+pub(crate) struct JobTable {
+    states: Mutex<BTreeMap<JobOwner, Arc<JobState>>>,
+    state_count: AtomicU64,
+    /// By file, the handle that has last been opened or become active. A batch or a read-ahead has no single caller.
+    file_accounts: RwLock<FxHashMap<u64, WeakAccount>>,
+    /// Spares a client without jobs the lookups in `file_accounts`.
+    has_shares: AtomicBool,
+    /// An idle job has made a call, and must learn its limits.
+    job_activated: Arc<Notify>,
+}
+
+impl JobTable {
+    pub(crate) fn get_state(&self, owner: JobOwner) -> Arc<JobState> {
+        let create_state = || {
+            let number = self.state_count.fetch_add(1, Ordering::Relaxed);
+            Arc::new(JobState::new(owner, number, self.job_activated.clone()))
+        };
+        self.states.lock().entry(owner).or_insert_with(create_state).clone()
+    }
+
+    pub(crate) fn set_file_account(&self, file: FileId, account: &Account) {
+        self.file_accounts.write().insert(file.0, account.downgrade());
+    }
+
+    /// Returns `flow` with the job that uses its file.
+    pub(crate) fn assign_job(&self, flow: Flow) -> Flow {
+        if !self.has_shares.load(Ordering::Relaxed) {
+            return flow;
+        }
+        let account = self.file_accounts.read().get(&flow.file).and_then(WeakAccount::upgrade);
+        flow.with_job(account.and_then(|account| account.get_job_state().get_share()))
+    }
+}

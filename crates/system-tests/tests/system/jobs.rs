@@ -1,0 +1,185 @@
+//! The shares, limits and statistics of jobs.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefs_client::*;
+use stripefs_layout::{KIB, MIB};
+use stripefs_metadata::MetadataOptions;
+use stripefs_protocol::metadata::{JobSubject, SetJobLimits};
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::*;
+
+const RECORD_SIZE: u64 = 64 * KIB;
+const WARM_UP_DURATION: Duration = Duration::from_secs(3);
+const LOAD_DURATION: Duration = Duration::from_secs(10);
+
+struct Rank {
+    client: Client,
+    link: std::sync::Arc<Link>,
+    file: File,
+}
+
+impl Rank {
+    /// Starts a client of its own, with a file of one record on the first server.
+    async fn start(cluster: &Cluster, uid: u32, job: u32, index: usize) -> Self {
+        let options = SessionOptions { uid: Some(uid), job: Some(job), ..SessionOptions::default() };
+        let (client, link) = cluster.connect_client(options);
+        let mut striping = Striping::new(MIB, StripeCount::AtMost(1));
+        striping.placement.servers = [0, 1].map(stripefs_layout::ServerId).into_iter().collect();
+        let options = OpenOptions { striping: Some(striping), ..OpenOptions::for_creating(0o666) };
+        let user = User { uid, ..ROOT.clone() };
+        let file = client.open_path(&user, format!("/jobs/{job}-{index}"), &options).await.unwrap();
+        file.write_at(0, create_data(1, RECORD_SIZE)).await.unwrap();
+        Self { client, link, file }
+    }
+
+    /// Returns the records that one thread transfers per second, which pauses for `pause_milliseconds` after each.
+    async fn measure_rate(&self, is_write: bool, pause_milliseconds: u64) -> f64 {
+        let (start_time, mut count) = (Instant::now() + WARM_UP_DURATION, 0);
+        while Instant::now() < start_time + LOAD_DURATION {
+            if is_write {
+                self.file.write_at(0, create_data(2, RECORD_SIZE)).await.unwrap();
+            } else {
+                self.file.read_at(0, RECORD_SIZE as usize).await.unwrap();
+            }
+            count += u32::from(Instant::now() > start_time);
+            sleep(Duration::from_millis(pause_milliseconds)).await;
+        }
+        f64::from(count) / LOAD_DURATION.as_secs_f64()
+    }
+}
+
+async fn start_cluster(bandwidth_limit: u64) -> Cluster {
+    let cluster = Cluster::start_with(MetadataOptions::default(), |_, options| {
+        options.bandwidth_limit = NonZeroU64::new(bandwidth_limit);
+    })
+    .await;
+    cluster
+        .start_client(WaitPolicy::Timeout)
+        .0
+        .create_path(ROOT, "/jobs", 0o777, NewFile::Directory)
+        .await
+        .unwrap();
+    cluster
+}
+
+async fn set_limits(rank: &Rank, subject: JobSubject, weight: u16, rates: [u64; 2]) {
+    let build_call = |id| SetJobLimits { id, subject, weight: Some(weight), rates: rates.map(Some) };
+    rank.client.get_administration().call_with_id(build_call).await.unwrap();
+}
+
+#[track_caller]
+fn assert_near(actual: f64, expected: f64) {
+    assert!((actual / expected - 1.0).abs() < 0.1, "actual = {actual}, expected = {expected}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_limit_covers_all_clients_of_a_job_and_outlasts_an_outage() {
+    let cluster = start_cluster(0).await;
+    let ranks = join_all((0..4).map(|index| Rank::start(&cluster, 5, 7, index))).await;
+    let other_rank = Rank::start(&cluster, 5, 8, 0).await;
+    set_limits(&other_rank, JobSubject::Job(7), 0, [100 * RECORD_SIZE, 0]).await;
+    // Two of the ranks need less than an equal part.
+    let measure_rate = async || {
+        let rates =
+            ranks.iter().zip([2, 2, 100, 200]).map(|(rank, pause)| rank.measure_rate(pause == 2, pause));
+        join_all(rates).await.into_iter().sum()
+    };
+    let (rate, other_rate) = tokio::join!(measure_rate(), other_rank.measure_rate(true, 5));
+    assert_near(rate, 100.0);
+    assert!(other_rate > 110.0, "other_rate = {other_rate}");
+
+    let block_metadata = |request: &Request| match request {
+        Request::Metadata(_) => Fault::Delay(Duration::from_secs(14)),
+        _ => Fault::None,
+    };
+    ranks.iter().for_each(|rank| rank.link.set_interceptor(block_metadata));
+    assert_near(measure_rate().await, 100.0);
+    ranks.iter().for_each(|rank| rank.link.clear_interceptor());
+    cluster.restart_metadata();
+    sleep_seconds(5).await;
+    assert_near(measure_rate().await, 100.0);
+
+    set_limits(&other_rank, JobSubject::Job(7), 0, [0; 2]).await;
+    assert!(measure_rate().await > 300.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_user_gives_the_calls_that_a_limited_job_leaves_to_another() {
+    let cluster = start_cluster(0).await;
+    let ranks = join_all([7, 8].map(|job| Rank::start(&cluster, 5, job, 0))).await;
+    set_limits(&ranks[0], JobSubject::User(5), 0, [0, 100]).await;
+    set_limits(&ranks[0], JobSubject::Job(7), 0, [0, 20]).await;
+    let rates = join_all(ranks.iter().map(|rank| rank.measure_rate(true, 1))).await;
+    assert_near(rates[0], 20.0);
+    assert_near(rates[1], 80.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_back_does_not_wait_for_a_limit() {
+    let cluster = start_cluster(0).await;
+    let rank = Rank::start(&cluster, 5, 7, 0).await;
+    set_limits(&rank, JobSubject::Job(7), 0, [1, 0]).await;
+    let write_back = async {
+        sleep_seconds(5).await;
+        let (start_time, changed) = (Instant::now(), Vec::from_iter(Some(0..4096)));
+        rank.file.write_back(0, create_data(3, 4096), changed, None, Duration::ZERO).await.unwrap();
+        assert!(start_time.elapsed() < Duration::from_millis(100), "{:?}", start_time.elapsed());
+        // The waiting write must not need the hours that it owes at the old rate.
+        set_limits(&rank, JobSubject::Job(7), 0, [20 * RECORD_SIZE, 0]).await;
+    };
+    let rate = tokio::join!(rank.measure_rate(true, 1), write_back).0;
+    assert!((10.0..20.0).contains(&rate), "rate = {rate}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn jobs_share_saturated_links_by_weight_whatever_their_client_counts() {
+    let cluster = start_cluster(100 * RECORD_SIZE).await;
+    let large_job = join_all((0..12).map(|index| Rank::start(&cluster, 5, 7, index))).await;
+    let small_job = join_all((0..2).map(|index| Rank::start(&cluster, 6, 8, index))).await;
+    let measure_job = async |ranks: &[Rank]| -> f64 {
+        let threads = ranks.iter().flat_map(|rank| [(); 8].map(|()| rank.measure_rate(false, 0)));
+        join_all(threads).await.into_iter().sum()
+    };
+    let mut primaries = Vec::new();
+    for rank in &small_job {
+        let Ok(StripingReport::File { objects, .. }) = rank.client.get_striping(rank.file.get_id()).await
+        else {
+            panic!("the file has no layout")
+        };
+        primaries.push(objects[0].replicas[0].location.target);
+    }
+    primaries.dedup();
+    for (weight, share) in [(0, 0.5), (300, 0.75)] {
+        set_limits(&small_job[0], JobSubject::User(6), weight, [0; 2]).await;
+        let (_, rate) = tokio::join!(measure_job(&large_job), measure_job(&small_job));
+        assert_near(rate, share * 100.0 * primaries.len() as f64);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn statistics_count_each_call_once_across_leaders_and_only_for_their_user() {
+    let cluster = start_cluster(0).await;
+    let ranks =
+        join_all([5, 5, 6].into_iter().zip(0..).map(|(uid, index)| Rank::start(&cluster, uid, 7, index)))
+            .await;
+    ranks[0].file.read_at(0, 100).await.unwrap();
+    let get_totals = async |uid| {
+        let report = ranks[0].client.get_job(7, uid).await.unwrap();
+        (report.client_count, report.statistics.sizes.map(|sizes| sizes.sum))
+    };
+    for _ in 0..2 {
+        sleep_seconds(15).await;
+        assert_eq!(get_totals(0).await, (3, [100, 3 * RECORD_SIZE]));
+        assert_eq!(get_totals(5).await, (2, [100, 2 * RECORD_SIZE]));
+        assert_eq!(get_totals(4).await, (0, [0, 0]));
+        cluster.restart_metadata();
+    }
+    sleep_seconds(15).await;
+    ranks[2].file.write_at(0, create_data(1, 10)).await.unwrap();
+    ranks[2].client.close().await.unwrap();
+    assert_eq!(get_totals(6).await, (1, [0, RECORD_SIZE + 10]));
+}
