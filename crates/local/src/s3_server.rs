@@ -125,6 +125,10 @@ impl S3Server {
     }
 
     pub fn start_in(parent_directory: &Path) -> Self {
+        Self::start_at(parent_directory, ([127, 0, 0, 1], 0).into())
+    }
+
+    pub fn start_at(parent_directory: &Path, address: std::net::SocketAddr) -> Self {
         let directory = tempfile::tempdir_in(parent_directory).unwrap();
         fs::create_dir_all(directory.path().join("root/bucket")).unwrap();
         let mut builder =
@@ -133,7 +137,7 @@ impl S3Server {
         let (service, state) = (builder.build(), Arc::<State>::default());
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-        let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let listener = runtime.block_on(TcpListener::bind(address)).unwrap();
         let (endpoint, shared_state) = (format!("http://{}", listener.local_addr().unwrap()), state.clone());
         runtime.spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
