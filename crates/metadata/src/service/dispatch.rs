@@ -70,20 +70,24 @@ impl Leader {
         ) {
             self.controller.count_client_request();
         }
+        // Each client has two renewals pending at all times, and each would take the memory of the largest unboxed arm.
         match request {
-            MetadataRequest::Namespace(request) => self.answer_namespace_request(request).await,
-            MetadataRequest::Session(request) => self.answer_session_request(credential_name, request).await,
-            MetadataRequest::Layout(request) => self.answer_layout_request(request).await,
-            MetadataRequest::Server(request) => self.answer_server_request(credential_name, request).await,
-            MetadataRequest::Administration(request) => self.answer_administration_request(request).await,
+            MetadataRequest::Session(SessionRequest::RenewSession(request)) => {
+                self.renew_session(request).await.map(encode_response::<RenewSession>)
+            }
             MetadataRequest::Lease(LeaseRequest::RenewLeases(request)) => {
                 self.renew_leases(request).await.map(encode_response::<RenewLeases>)
             }
+            MetadataRequest::Namespace(request) => Box::pin(self.answer_namespace_request(request)).await,
+            MetadataRequest::Session(request) => Box::pin(self.answer_session_request(credential_name, request)).await,
+            MetadataRequest::Layout(request) => Box::pin(self.answer_layout_request(request)).await,
+            MetadataRequest::Server(request) => Box::pin(self.answer_server_request(credential_name, request)).await,
+            MetadataRequest::Administration(request) => Box::pin(self.answer_administration_request(request)).await,
             MetadataRequest::Lease(LeaseRequest::LeaseFiles(request)) => {
-                self.lease_files_with_size(request).await.map(encode_response::<LeaseFiles>)
+                Box::pin(self.lease_files_with_size(request)).await.map(encode_response::<LeaseFiles>)
             }
             MetadataRequest::Lease(LeaseRequest::ChangeLeasedFiles(request)) => {
-                self.change_leased_files(request).await.map(encode_response::<ChangeLeasedFiles>)
+                Box::pin(self.change_leased_files(request)).await.map(encode_response::<ChangeLeasedFiles>)
             }
             MetadataRequest::Lease(LeaseRequest::RequestSeal(RequestSeal { file, idle_writer })) => {
                 if self.with_sessions(|table| table.query_writers(file, idle_writer)) {

@@ -210,14 +210,12 @@ impl Leader {
 
     pub async fn wait_for_recalls(&self, files: &[FileId], exemption: Option<Exemption>) {
         loop {
-            let (timeout, release) = {
-                let mut table = self.leases.table.lock();
-                let timeout = table.recall_leases(files, exemption) - self.runtime.get_boot_time();
-                if timeout.is_zero() || self.leases.defect == Some(LeaseDefect::SkipRecallWait) {
-                    return;
-                }
-                (timeout, table.wait_for_release())
-            };
+            let recall = self.leases.table.lock().recall_and_watch_leases(files, exemption);
+            let Some((deadline, release)) = recall else { return };
+            let timeout = deadline - self.runtime.get_boot_time();
+            if timeout.is_zero() || self.leases.defect == Some(LeaseDefect::SkipRecallWait) {
+                return;
+            }
             self.runtime.run_with_timeout(timeout, release).await.unwrap_or_default();
         }
     }

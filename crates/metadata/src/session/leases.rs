@@ -31,6 +31,8 @@ struct Holder {
     /// A renewal is answered at once until this many recalls are acknowledged.
     awaited_count: u64,
     signal: Arc<Notify>,
+    /// Fires when the holder loses any lease.
+    release_signal: Arc<Notify>,
 }
 
 impl Holder {
@@ -91,7 +93,6 @@ pub(crate) struct LeaseTable {
     lease_count: usize,
     /// The files with a change that is running or that ended within the cooldown.
     changes: FxHashMap<FileId, Changes>,
-    release_signal: Arc<Notify>,
 }
 
 impl LeaseTable {
@@ -118,12 +119,14 @@ impl LeaseTable {
                 self.leases.remove(&file);
             }
         }
-        self.release_signal.notify_waiters();
     }
 
     fn remove_holders(&mut self, is_removed: impl Fn(&Holder) -> bool) {
         let holders: Vec<_> = self.holders.extract_if(.., |_, holder| is_removed(holder)).collect();
-        holders.into_iter().for_each(|(number, holder)| self.remove_leases(number, holder.files));
+        for (number, holder) in holders {
+            self.remove_leases(number, holder.files);
+            holder.release_signal.notify_waiters();
+        }
     }
 
     pub fn remove_session(&mut self, session: SessionId) {
@@ -148,6 +151,7 @@ impl LeaseTable {
             holder.acknowledged_count += count;
             let files: Vec<_> = holder.recalls.drain(..count as usize).collect();
             files.iter().for_each(|file| _ = holder.files.remove(file));
+            holder.release_signal.notify_waiters();
             self.remove_leases(id.number, files);
         }
         has_recalls
@@ -177,6 +181,7 @@ impl LeaseTable {
             acknowledged_count,
             awaited_count: 0,
             signal,
+            release_signal: Arc::default(),
         };
         self.holders.insert(self.last_holder, holder);
         LeaseHolder { leader_term: self.term, number: self.last_holder }
@@ -316,7 +321,24 @@ impl LeaseTable {
 
     /// Recalls the leases on `files`. Returns the time after which none of the recalled ones can be used.
     pub fn recall_leases(&mut self, files: &[FileId], exemption: Option<Exemption>) -> BootTime {
-        let mut deadline = BootTime::default();
+        self.start_recalls(files, exemption).map_or(BootTime::default(), |(deadline, _)| deadline)
+    }
+
+    /// Like [`Self::recall_leases`], with a future that completes before that time can change. It waits only for the
+    /// holder of the last deadline: thousands of changes must not each visit thousands of leases after every release.
+    pub fn recall_and_watch_leases(
+        &mut self,
+        files: &[FileId],
+        exemption: Option<Exemption>,
+    ) -> Option<(BootTime, impl Future<Output = ()> + use<>)> {
+        let (deadline, holder) = self.start_recalls(files, exemption)?;
+        let signal = self.holders.get(&holder).map(|holder| holder.release_signal.clone());
+        Some((deadline, signal.unwrap_or_default().notified_owned()))
+    }
+
+    /// Returns the last deadline of the recalled leases, with its holder.
+    fn start_recalls(&mut self, files: &[FileId], exemption: Option<Exemption>) -> Option<(BootTime, u64)> {
+        let mut last = None;
         let is_exempt = |lease: &Lease| match exemption {
             Some(Exemption::Request(id)) => lease.suspension == Some((id.client, id.number)),
             Some(Exemption::Writer(session)) => lease.session == session,
@@ -332,7 +354,7 @@ impl LeaseTable {
                     holder.recall_lease(file, lease);
                 }
                 if let Some(lease_deadline) = lease.recall_deadline {
-                    deadline = deadline.max(lease_deadline);
+                    last = last.max(Some((lease_deadline, lease.holder)));
                     has_recalled = true;
                 }
             }
@@ -340,12 +362,7 @@ impl LeaseTable {
                 self.require_cooldown(file);
             }
         }
-        deadline
-    }
-
-    /// Returns a future that completes when any lease is next released.
-    pub fn wait_for_release(&self) -> impl Future<Output = ()> + use<> {
-        self.release_signal.clone().notified_owned()
+        last
     }
 }
 
@@ -357,6 +374,8 @@ fn find_lease(leases: &mut FxHashMap<FileId, Vec<Lease>>, file: FileId, holder: 
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     const FILE: FileId = FileId(7);
@@ -391,6 +410,32 @@ mod tests {
         assert!(!table.grant_lease(holder, FILE, now, now));
         assert_eq!(renew_leases(&mut table, Some(holder), 1, now).recalled_files, []);
         assert_eq!(table.recall_leases(&[FILE], None), BootTime::default());
+    }
+
+    #[test]
+    fn a_waiting_change_wakes_only_when_its_deadline_can_change() {
+        let (mut table, first) = create_table();
+        let holders = Vec::from_iter((1..100).map(|index| {
+            let now = START_TIME + Duration::from_millis(index);
+            let holder = renew_leases(&mut table, None, 0, now).holder;
+            assert!(table.grant_lease(holder, FILE, now, now));
+            holder
+        }));
+        let (deadline, release) = table.recall_and_watch_leases(&[FILE], None).unwrap();
+        assert_eq!(deadline, START_TIME + Duration::from_millis(99) + LEASE_DURATION);
+        let mut release = std::pin::pin!(release);
+        for holder in holders {
+            assert_eq!(release.as_mut().now_or_never(), None);
+            renew_leases(&mut table, Some(holder), 1, START_TIME);
+        }
+        assert_eq!(release.now_or_never(), Some(()));
+
+        let (deadline, release) = table.recall_and_watch_leases(&[FILE], None).unwrap();
+        assert_eq!(deadline, START_TIME + LEASE_DURATION);
+        let session = table.get_session(first).unwrap();
+        table.remove_session(session);
+        assert_eq!(release.now_or_never(), Some(()));
+        assert!(table.recall_and_watch_leases(&[FILE], None).is_none());
     }
 
     #[test]

@@ -18,8 +18,21 @@ const RECALL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 struct LeasedFile {
     /// For each session, a lower bound of the generations of its leases that are not recalled.
     leases: BTreeMap<SessionId, Generation>,
+    /// The same by generation, so that each of many writers visits only the leases that it must recall.
+    ordered_leases: BTreeSet<(Generation, SessionId)>,
     /// The expiry of each lease whose recall is not acknowledged.
     recalls: BTreeMap<SessionId, BootTime>,
+}
+
+impl LeasedFile {
+    fn set_lease(&mut self, id: SessionId, generation: Option<Generation>) {
+        let previous = match generation {
+            Some(generation) => self.leases.insert(id, generation),
+            None => self.leases.remove(&id),
+        };
+        previous.inspect(|&previous| _ = self.ordered_leases.remove(&(previous, id)));
+        self.ordered_leases.extend(generation.map(|generation| (generation, id)));
+    }
 }
 
 #[derive(Default)]
@@ -55,7 +68,7 @@ impl PageLeaseIndex {
 
     pub(super) fn remove_lease(&mut self, file: FileId, id: SessionId) {
         if self.files.contains_key(&file) {
-            self.update_file(file, |state| (state.leases.remove(&id), state.recalls.remove(&id)));
+            self.update_file(file, |state| (state.set_lease(id, None), state.recalls.remove(&id)));
         }
     }
 }
@@ -70,7 +83,7 @@ impl SessionTable {
                 .get(&id)
                 .is_some_and(|session| session.is_mount && session.locked_files.contains_key(&file));
         if is_granted {
-            self.page_leases.update_file(file, |state| _ = state.leases.entry(id).or_insert(generation));
+            self.page_leases.update_file(file, |state| state.set_lease(id, state.leases.get(&id).copied().or(Some(generation))));
         }
         is_granted
     }
@@ -104,7 +117,7 @@ impl SessionTable {
             } else if is_outdated {
                 return;
             }
-            state.leases.insert(id, generation);
+            state.set_lease(id, Some(generation));
         });
     }
 
@@ -141,7 +154,7 @@ impl SessionTable {
         let expiry = session.contact_time + PAGE_LEASE_DURATION;
         // The client can hold a later lease beside the recalled one, and the next change must recall that too.
         self.page_leases.update_file(file, |state| {
-            (state.leases.insert(id, generation), state.recalls.insert(id, expiry))
+            (state.set_lease(id, Some(generation)), state.recalls.insert(id, expiry))
         });
     }
 
@@ -149,8 +162,8 @@ impl SessionTable {
     pub fn recall_page_leases(&mut self, file: FileId, generation: Generation, writer: Option<SessionId>) {
         self.revoke_locks(file, generation);
         let Some(state) = self.page_leases.files.get(&file) else { return };
-        let outdated = state.leases.iter().filter(|&(&id, &lease)| lease < generation && Some(id) != writer);
-        for id in outdated.map(|(&id, _)| id).collect::<Vec<_>>() {
+        let outdated = state.ordered_leases.iter().take_while(|(lease, _)| *lease < generation);
+        for id in outdated.map(|&(_, id)| id).filter(|&id| Some(id) != writer).collect::<Vec<_>>() {
             self.recall_page_lease(id, file, generation);
         }
     }
