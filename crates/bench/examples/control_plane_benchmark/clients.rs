@@ -106,7 +106,8 @@ impl Job {
 }
 
 pub async fn run_group(directory: &Path, group_index: usize, enables_cache: bool) -> Result<()> {
-    let options = Configuration::load(directory)?.get_client_options()?;
+    let mut options = Configuration::load(directory)?.get_client_options()?;
+    options.mount_point = enables_cache.then(|| "/mnt".into());
     let (mut jobs, totals) = (Vec::new(), Arc::<Mutex<Totals>>::default());
     for index in group_index * GROUP_SIZE..(group_index + 1) * GROUP_SIZE {
         let client = Client::connect(&options).await?;

@@ -1,4 +1,4 @@
-//! Loads the control plane with 400 storage servers and 3,000 clients on one machine.
+//! Loads the control plane on one machine, by default with 400 storage servers and 3,000 clients.
 //!
 //! The metadata replicas are ordinary processes. Each rack of storage servers, with disks in memory, and each
 //! group of clients is one process with one thread. All connections use TLS.
@@ -24,16 +24,26 @@ struct Arguments {
     /// The cluster's directory. Its logs remain there.
     #[arg(long, default_value = "/dev/shm/control-plane-benchmark")]
     directory: PathBuf,
-    /// Racks of 20 storage servers
     #[arg(long, default_value_t = 20)]
     rack_count: usize,
+    /// Storage servers in each rack
+    #[arg(long, default_value_t = 20)]
+    rack_size: usize,
+    /// Targets in each storage server
+    #[arg(long, default_value_t = 1)]
+    target_count: usize,
     /// Groups of 100 clients
     #[arg(long, default_value_t = 30)]
     group_count: usize,
+    #[arg(long, default_value_t = 5)]
+    replica_count: usize,
     /// The `thread_count` of each metadata replica
     #[arg(long, default_value = "4")]
     thread_count: std::num::NonZeroUsize,
-    /// Make the clients cache under read leases, as mounts do
+    /// The CPUs that only the metadata replicas use. Otherwise the leader competes with a process for each rack and group.
+    #[arg(long, default_value_t = 0)]
+    replica_cpu_count: usize,
+    /// Make the clients cache under read leases and get page leases, as mounts do
     #[arg(long)]
     cache: bool,
     /// Be the rack with this index
@@ -54,7 +64,7 @@ async fn main() -> Result<()> {
         rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     }
     if let Some(index) = arguments.rack {
-        return rack::run_rack(&arguments.directory, index).await;
+        return rack::run_rack(&arguments, index).await;
     } else if let Some(index) = arguments.group {
         return clients::run_group(&arguments.directory, index, arguments.cache).await;
     }

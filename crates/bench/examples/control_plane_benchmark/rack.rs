@@ -1,6 +1,5 @@
 //! The process of one rack of storage servers.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -12,7 +11,7 @@ use stripefs_runtime::Runtime;
 use stripefs_storage::{StorageOptions, StorageServer};
 use tokio::sync::Notify;
 
-pub const RACK_SIZE: usize = 20;
+use crate::Arguments;
 
 fn start_disk() -> Arc<MemoryStore> {
     let (store, signal) = (MemoryStore::new(rand::random()), Arc::new(Notify::new()));
@@ -27,7 +26,7 @@ fn start_disk() -> Arc<MemoryStore> {
     store
 }
 
-async fn start_server(configuration: &Configuration, rack_index: usize, index: usize) -> Result<()> {
+async fn start_server(configuration: &Configuration, rack_index: usize, index: usize, target_count: usize) -> Result<()> {
     let credential = configuration.load_credential()?;
     let listener = Listener::bind(([127, 0, 1, 1 + rack_index as u8], 0).into(), &credential)?;
     let (runtime, transport) =
@@ -38,16 +37,17 @@ async fn start_server(configuration: &Configuration, rack_index: usize, index: u
         failure_domain: format!("rack-{rack_index}"),
         ..StorageOptions::new(format!("server-{rack_index}-{index}"), listener.get_address())
     };
-    let server = StorageServer::start(runtime, transport, metadata, options, vec![start_disk()]).await?;
+    let stores = (0..target_count).map(|_| start_disk() as _).collect();
+    let server = StorageServer::start(runtime, transport, metadata, options, stores).await?;
     tokio::spawn(listener.serve(server));
     Ok(())
 }
 
 /// Prints a line once all servers have registered, and runs until standard input ends.
-pub async fn run_rack(directory: &Path, rack_index: usize) -> Result<()> {
+pub async fn run_rack(arguments: &Arguments, rack_index: usize) -> Result<()> {
     let configuration =
-        Configuration::load(&directory.join("nodes").join(NodeName::for_storage(0).to_string()))?;
-    let starts = (0..RACK_SIZE).map(|index| start_server(&configuration, rack_index, index));
+        Configuration::load(&arguments.directory.join("nodes").join(NodeName::for_storage(0).to_string()))?;
+    let starts = (0..arguments.rack_size).map(|index| start_server(&configuration, rack_index, index, arguments.target_count));
     futures::future::try_join_all(starts).await?;
     println!("null");
     tokio::task::spawn_blocking(|| std::io::stdin().lines().count()).await?;

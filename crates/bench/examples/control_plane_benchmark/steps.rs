@@ -30,11 +30,19 @@ pub enum Step {
     /// All clients create and write a file in one directory at once
     Create,
     Idle,
+    /// Each client writes to the shared file and queries a directory once a second
+    Load,
+    /// One client creates and writes 5,000 files
+    Files,
     /// Migrate the shared file while one group of clients is paused
     Swap,
+    /// The same, but the other clients make no calls
+    IdleSwap,
     /// Create and migrate 5,000 files
     Queue,
     KillLeader,
+    /// Kill the leader of idle clients, and time the next create
+    IdleKillLeader,
     /// Kill the leader, and stop a rack for good
     KillLeaderAndRack,
     /// Stop a rack for 5 s
@@ -51,7 +59,16 @@ impl Testbed {
             Step::Create => drop(send_order(&mut self.groups, Order::RunOnce(Operation::Create)).await?),
             Step::Lock => drop(send_order(&mut self.groups, Order::RunOnce(Operation::Lock)).await?),
             Step::Idle => sleep(3 * SECOND).await,
-            Step::Swap => return self.swap_shared_file().await,
+            Step::Load => {
+                self.start_load().await?;
+                sleep(3 * SECOND).await;
+            }
+            Step::Files => drop(self.create_files().await?),
+            Step::Swap => {
+                send_order(&mut self.groups, Order::Repeat(Operation::Read, SECOND)).await?;
+                return self.swap_shared_file().await;
+            }
+            Step::IdleSwap => return self.swap_shared_file().await,
             Step::Queue => return self.migrate_many_files().await,
             Step::KillLeader | Step::KillLeaderAndRack => {
                 self.start_load().await?;
@@ -63,6 +80,12 @@ impl Testbed {
                 // A dead machine sends no reset, so the process only ends afterwards.
                 sleep(6 * SECOND).await;
                 self.cluster.kill_node(leader)?;
+            }
+            Step::IdleKillLeader => {
+                let (leader, start_time) = (self.find_leader().await?, Instant::now());
+                self.cluster.kill_node(leader)?;
+                self.create_file().await?;
+                return Ok(json!({ "first_write_ms": start_time.elapsed().as_millis() }));
             }
             Step::PauseRack => {
                 self.start_load().await?;
@@ -99,7 +122,6 @@ impl Testbed {
     }
 
     async fn swap_shared_file(&mut self) -> Result<Value> {
-        send_order(&mut self.groups, Order::Repeat(Operation::Read, SECOND)).await?;
         self.groups[0].send_signal(Signal::STOP)?;
         let id = self.start_migration(self.shared_file.get_id()).await?;
         let report = self.fetch_report(id).await?;
@@ -116,16 +138,20 @@ impl Testbed {
         }))
     }
 
+    async fn create_file(&self) -> Result<FileId> {
+        let (path, options) = (format!("/{:x}", rand::random::<u64>()), OpenOptions::for_creating(0o644));
+        let file = self.client.open_path(&get_current_user(), path, &options).await?;
+        file.write_at(0, vec![1; BLOCK_SIZE as usize].into()).await?;
+        Ok(file.get_id())
+    }
+
+    async fn create_files(&self) -> Result<Vec<FileId>> {
+        stream::iter(0..QUEUED_FILE_COUNT).map(|_| self.create_file()).buffer_unordered(256).try_collect().await
+    }
+
     async fn migrate_many_files(&mut self) -> Result<Value> {
-        let (this, start_time) = (&*self, Instant::now());
-        let create_file = |_| async move {
-            let (path, options) = (format!("/{:x}", rand::random::<u64>()), OpenOptions::for_creating(0o644));
-            let file = this.client.open_path(&get_current_user(), path, &options).await?;
-            file.write_at(0, vec![1; BLOCK_SIZE as usize].into()).await?;
-            anyhow::Ok(file.get_id())
-        };
-        let files: Vec<_> =
-            stream::iter(0..QUEUED_FILE_COUNT).map(create_file).buffer_unordered(256).try_collect().await?;
+        let start_time = Instant::now();
+        let files = self.create_files().await?;
         let create_ms = start_time.elapsed().as_millis();
 
         self.start_load().await?;
@@ -146,7 +172,7 @@ impl Testbed {
 
     async fn replace_rack(&mut self) -> Result<Value> {
         self.start_load().await?;
-        let mut rack = Worker::start(&self.cluster, &["--rack", &self.racks.len().to_string()])?;
+        let mut rack = Worker::start("--rack", self.racks.len())?;
         rack.read_answer().await?;
         self.racks.push(rack);
         let administration = self.client.get_administration();

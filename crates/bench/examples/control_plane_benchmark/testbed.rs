@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::{Value, json};
 use stripefs_client::{Client, File, OpenOptions, StripeCount, Striping, get_current_user};
 use stripefs_local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName};
@@ -24,9 +25,10 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn start(cluster: &LocalCluster, arguments: &[&str]) -> Result<Self> {
+    /// `role_option` is `--rack` or `--group`. The worker also gets all arguments of this process.
+    pub fn start(role_option: &str, index: usize) -> Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
-        command.arg("--directory").arg(cluster.get_directory()).args(arguments);
+        command.args([role_option, &index.to_string()]).args(std::env::args_os().skip(1));
         let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
         let output = BufReader::new(process.stdout.take().context("no output")?).lines();
         Ok(Self { process, output })
@@ -34,6 +36,10 @@ impl Worker {
 
     pub async fn read_answer(&mut self) -> Result<Option<Totals>> {
         Ok(serde_json::from_str(&self.output.next_line().await?.context("a worker has exited")?)?)
+    }
+
+    fn get_process_id(&self) -> Result<u32> {
+        self.process.id().context("a worker has exited")
     }
 
     pub fn send_signal(&self, signal: Signal) -> Result<()> {
@@ -58,6 +64,20 @@ pub async fn send_order(groups: &mut [Worker], order: Order) -> Result<Totals> {
     Ok(sum)
 }
 
+fn read_cpu_time(process_id: impl std::fmt::Display) -> Result<Duration> {
+    let text = fs::read_to_string(format!("/proc/{process_id}/stat"))?;
+    let ticks = text.split(' ').skip(13).take(2).map(str::parse::<u64>).sum::<Result<u64, _>>()?;
+    Ok(Duration::from_millis(ticks * 10))
+}
+
+fn sum_cpu_times(workers: &[Worker]) -> Result<Duration> {
+    workers.iter().map(|worker| read_cpu_time(worker.get_process_id()?)).sum()
+}
+
+fn count_descriptors(process_id: impl std::fmt::Display) -> Result<usize> {
+    Ok(fs::read_dir(format!("/proc/{process_id}/fd"))?.count())
+}
+
 /// Dropping it kills the processes and deletes their data.
 pub struct Testbed {
     pub cluster: LocalCluster,
@@ -74,12 +94,20 @@ impl Testbed {
         let launcher = Launcher::for_tools()?;
         // These two servers only lend their credential to the racks.
         let options = ClusterOptions {
-            metadata_replica_count: 5,
+            metadata_replica_count: arguments.replica_count,
             server_count: 2,
             mount_count: 0,
             ..Default::default()
         };
         let cluster = LocalCluster::create(&arguments.directory, launcher, &options)?;
+        let (mut replica_cpus, mut other_cpus) = (CpuSet::new(), sched_getaffinity(None)?);
+        let cpus = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&cpu| other_cpus.is_set(cpu)));
+        for &cpu in cpus.iter().take(arguments.replica_cpu_count) {
+            replica_cpus.set(cpu);
+            other_cpus.unset(cpu);
+        }
+        // Each process inherits the affinity that this thread has at its start.
+        sched_setaffinity(None, if arguments.replica_cpu_count > 0 { &replica_cpus } else { &other_cpus })?;
         for node in cluster.list_nodes(NodeKind::Metadata)? {
             let directory = cluster.get_node_directory(node);
             let mut configuration = Configuration::read(&directory)?;
@@ -87,15 +115,13 @@ impl Testbed {
             configuration.save(&directory)?;
             cluster.start_node(node)?;
         }
+        sched_setaffinity(None, &other_cpus)?;
         let (mut racks, mut groups) = (Vec::new(), Vec::new());
         for index in 0..arguments.rack_count {
-            racks.push(Worker::start(&cluster, &["--rack", &index.to_string()])?);
+            racks.push(Worker::start("--rack", index)?);
         }
-        for index in (0..arguments.group_count).map(|index| index.to_string()) {
-            groups.push(Worker::start(
-                &cluster,
-                &["--group", &index, "--cache"][..2 + usize::from(arguments.cache)],
-            )?);
+        for index in 0..arguments.group_count {
+            groups.push(Worker::start("--group", index)?);
         }
         for worker in racks.iter_mut().chain(&mut groups) {
             worker.read_answer().await?;
@@ -120,9 +146,7 @@ impl Testbed {
     fn measure_cpu_times(&self) -> Result<Vec<Duration>> {
         let measure_node = |node| {
             let Some(id) = self.cluster.find_process_id(node)? else { return Ok(Duration::ZERO) };
-            let text = fs::read_to_string(format!("/proc/{id}/stat"))?;
-            let ticks = text.split(' ').skip(13).take(2).map(str::parse::<u64>).sum::<Result<u64, _>>()?;
-            Ok(Duration::from_millis(ticks * 10))
+            read_cpu_time(id)
         };
         self.cluster.list_nodes(NodeKind::Metadata)?.into_iter().map(measure_node).collect()
     }
@@ -141,17 +165,21 @@ impl Testbed {
     /// The three counts of events are since the start of the run.
     pub async fn measure_step(&mut self, step: Step) -> Result<Value> {
         let (start_time, start_cpu_times) = (Instant::now(), self.measure_cpu_times()?);
+        let start_worker_times = [sum_cpu_times(&self.racks)?, sum_cpu_times(&self.groups)?];
         let result = self.run_step(step).await?;
+        let worker_times = [sum_cpu_times(&self.racks)?, sum_cpu_times(&self.groups)?];
         let (duration, cpu_times) = (start_time.elapsed(), self.measure_cpu_times()?);
-        let cpu_percentages: Vec<_> = std::iter::zip(cpu_times, start_cpu_times)
-            .map(|(end, start)| (end.saturating_sub(start).div_duration_f64(duration) * 100.0) as u64)
-            .collect();
+        let get_percentage = |(end, start): (Duration, Duration)| (end.saturating_sub(start).div_duration_f64(duration) * 100.0) as u64;
+        let cpu_percentages: Vec<_> = std::iter::zip(cpu_times, start_cpu_times).map(get_percentage).collect();
+        let worker_percentages: Vec<_> = std::iter::zip(worker_times, start_worker_times).map(get_percentage).collect();
+        let rack_descriptors = self.racks.iter().map(|rack| count_descriptors(rack.get_process_id()?));
+        let max_rack_descriptor_count = rack_descriptors.collect::<Result<Vec<_>>>()?.into_iter().max();
         let totals = send_order(&mut self.groups, Order::Report).await?;
         let status_time = Instant::now();
         let leader = self.find_leader().await?;
         let status_ms = status_time.elapsed().as_millis();
-        let process =
-            format!("/proc/{}", self.cluster.find_process_id(leader)?.context("the leader has exited")?);
+        let process_id = self.cluster.find_process_id(leader)?.context("the leader has exited")?;
+        let process = format!("/proc/{process_id}");
         let memory = fs::read_to_string(format!("{process}/statm"))?;
         let page_count: u64 = memory.split(' ').nth(1).context("statm has no second field")?.parse()?;
         Ok(json!({
@@ -162,9 +190,12 @@ impl Testbed {
             "slowest_ms": totals.slowest_call.as_millis(),
             "errors": (totals.error_count, totals.last_error),
             "cpu_percent": cpu_percentages,
+            "racks_and_groups_cpu_percent": worker_percentages,
+            "rack_descriptors": max_rack_descriptor_count,
             "leader": {
+                "process_id": process_id.to_string(),
                 "mib": page_count / 256,
-                "descriptors": fs::read_dir(format!("{process}/fd"))?.count(),
+                "descriptors": count_descriptors(process_id)?,
                 "threads": fs::read_dir(format!("{process}/task"))?.count(),
             },
             "status_ms": status_ms,

@@ -9,9 +9,9 @@ use anyhow::{Context, Result, ensure};
 use futures::future::{try_join, try_join_all};
 use serde_json::{Value, json};
 use stripefs_client::{Client, get_current_user};
-use stripefs_layout::ServerId;
+use stripefs_layout::{ServerId, TargetId};
 use stripefs_local::{Launcher, LocalCluster, NodeKind, NodeName};
-use stripefs_protocol::metadata::{ClusterStatus, MetadataReplicaStatus, ServerState, SetServerState};
+use stripefs_protocol::metadata::{CheckCursor, CheckServerStop, CheckTarget, ClusterStatus, ListReferringPrimaries, MetadataReplicaStatus, ServerState, SetServerState};
 
 use crate::calls::{create_directory, create_file, measure_changes};
 use crate::meter::{Meter, describe_latencies, round_figure};
@@ -28,6 +28,12 @@ enum Phase {
     /// Creates, lookups of the new files, and unlinks
     Changes,
     Status,
+    /// What `server ok-to-stop` asks about one server
+    StopCheck,
+    /// What `fsck` asks about one target
+    Fsck,
+    /// The pass of `fsck` over all files, which replaces the third pass of each target
+    FsckFiles,
     /// Until a server's first replica has moved, and then the drain's rate
     Drain,
     /// Kills and restarts a follower
@@ -45,7 +51,7 @@ pub struct Scale {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "lookups,changes,status,drain,restart,failover,catch-up"
+        default_value = "stop-check,fsck,fsck-files,lookups,changes,status,drain,restart,failover,catch-up"
     )]
     phases: Vec<Phase>,
     /// The duration of each measurement of a rate
@@ -136,6 +142,47 @@ impl Run {
         Ok(describe_latencies(latencies))
     }
 
+    async fn measure_stop_check(&self) -> Result<Value> {
+        let administration = self.meter.clients[0].get_administration();
+        let (mut request, start_time) = (CheckServerStop { servers: vec![ServerId(0)], after: None }, Instant::now());
+        loop {
+            let page = administration.call(request.clone()).await?;
+            ensure!(page.blockers.is_empty(), "the stop is blocked by {:?}", page.blockers.first());
+            request.after = page.next;
+            if request.after.is_none() {
+                return Ok(json!({ "duration_s": get_seconds(start_time) }));
+            }
+        }
+    }
+
+    async fn measure_fsck(&self) -> Result<Value> {
+        let administration = self.meter.clients[0].get_administration();
+        let (mut next, mut seconds, mut replica_count) = (Some(CheckCursor::START), [0.0; 3], 0);
+        while let Some(cursor) = next {
+            let (request, start_time) = (CheckTarget { target: TargetId(1), cursor, repairs: false }, Instant::now());
+            let page = administration.call(request).await?.map_err(anyhow::Error::msg)?;
+            ensure!(page.inconsistencies.is_empty(), "fsck has found {:?}", page.inconsistencies.first());
+            let pass_index = match cursor {
+                CheckCursor::Referenced { .. } => 0,
+                CheckCursor::Stored { .. } => 1,
+                CheckCursor::Fragments { .. } => 2,
+            };
+            seconds[pass_index] += start_time.elapsed().as_secs_f64();
+            replica_count += if pass_index == 0 { page.replica_count } else { 0 };
+            next = page.next;
+        }
+        Ok(json!({ "replica_count": replica_count, "pass_s": seconds.map(round_figure) }))
+    }
+
+    async fn measure_file_pass(&self) -> Result<Value> {
+        let administration = self.meter.clients[0].get_administration();
+        let (mut after, start_time) = (None, Instant::now());
+        while let Some(next) = administration.call(ListReferringPrimaries { after }).await?.next {
+            after = Some(next);
+        }
+        Ok(json!({ "duration_s": get_seconds(start_time) }))
+    }
+
     async fn measure_drain(&self) -> Result<Value> {
         let server = ServerId(rand::random_range(0..SERVER_COUNT));
         let count_replicas = |status: ClusterStatus| {
@@ -201,6 +248,9 @@ impl Run {
             }
             Phase::Changes => measure_changes(&self.meter, CONCURRENCY, self.duration).await,
             Phase::Status => self.observe_event(phase, self.measure_status()).await,
+            Phase::StopCheck => self.observe_event(phase, self.measure_stop_check()).await,
+            Phase::Fsck => self.observe_event(phase, self.measure_fsck()).await,
+            Phase::FsckFiles => self.observe_event(phase, self.measure_file_pass()).await,
             Phase::Drain => self.observe_event(phase, self.measure_drain()).await,
             Phase::Restart => self.observe_event(phase, self.measure_restart(false, false)).await,
             Phase::Failover => self.observe_event(phase, self.measure_restart(true, false)).await,
@@ -215,10 +265,11 @@ impl Scale {
             (Population::load(&self.directory)?, LocalCluster::open(&self.directory, launcher)?);
         let start_time = Instant::now();
         cluster.list_nodes(NodeKind::Metadata)?.into_iter().try_for_each(|node| cluster.start_node(node))?;
+        // The leader serves nothing until enough servers have confirmed its state.
+        start_stub_servers(&cluster, &population).await?;
         let meter = Meter::connect(cluster).await?;
         look_up_random_file(&meter.clients[0], &population).await?;
         let first_answer_seconds = get_seconds(start_time);
-        start_stub_servers(&meter.cluster, &population).await?;
         let memory = meter.measure_memory()?;
         println!(
             "{}",
