@@ -22,6 +22,7 @@ mod controller;
 mod history_budget;
 mod options;
 mod reconciler;
+mod replica_index;
 mod requests;
 mod routes;
 mod scheduler;

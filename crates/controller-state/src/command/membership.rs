@@ -185,9 +185,20 @@ pub fn record_heartbeats(
     transaction: &mut dyn Transaction,
     samples: &[HeartbeatSample],
 ) -> Result<(), UpdateError> {
+    let mut registrations = BTreeMap::new();
     for sample in samples {
-        let TargetMembership { mut target, server } = TargetMembership::load(transaction, sample.target)?;
-        if server.registration == sample.registration && target.durable_counter <= sample.durable_counter {
+        let known = TARGETS.get_row(transaction, &sample.target)?;
+        let (mut target, registration) = match known.and_then(|target| {
+            registrations.get(&target.server).map(|&registration| (target, registration))
+        }) {
+            Some(found) => found,
+            None => {
+                let TargetMembership { target, server } = TargetMembership::load(transaction, sample.target)?;
+                registrations.insert(target.server, server.registration);
+                (target, server.registration)
+            }
+        };
+        if registration == sample.registration && target.durable_counter <= sample.durable_counter {
             (target.durable_counter, target.usage) = (sample.durable_counter, sample.usage);
             TARGETS.put_row(transaction, &sample.target, &target);
         }

@@ -10,7 +10,7 @@ use stripefs_protocol::metadata::LeaderDelay;
 use stripefs_protocol::timing::{HEARTBEAT_DELAY_THRESHOLD, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
 use stripefs_runtime::Runtime;
 
-use super::log_failure;
+use super::{PAGE_SIZE, log_failure};
 use crate::Controller;
 use crate::scheduler::pacer::SAMPLE_INTERVAL;
 
@@ -85,15 +85,15 @@ pub async fn measure_quorum_rounds(controller: Arc<Controller>) {
     }
 }
 
-/// One command covers all targets, and an idle cluster needs none.
+/// An idle cluster needs no command. One for all targets of a large cluster would delay the commands of clients.
 pub async fn record_heartbeats(controller: Arc<Controller>) {
     loop {
         controller.runtime.sleep(HEARTBEAT_INTERVAL).await;
         let samples = controller.cluster.write().take_heartbeat_samples();
-        if !samples.is_empty() {
+        for page in samples.chunks(PAGE_SIZE) {
             log_failure(
                 "record heartbeats",
-                controller.propose_command(&Command::RecordHeartbeats(samples)).await,
+                controller.propose_command(&Command::RecordHeartbeats(page.to_vec())).await,
             );
         }
     }

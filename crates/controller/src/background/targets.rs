@@ -5,31 +5,35 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefs_consensus::View;
+use stripefs_consensus::{StoreError, View};
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::TargetCheck;
 use stripefs_controller_state::record::tables::{
     Counters, FILES, LAST_RETAINED_REPLICA, RETIRED_REPLICAS, TARGET_REPLICAS, TargetCounts,
 };
-use stripefs_layout::{BootTime, Epoch, TargetId};
+use stripefs_layout::{BootTime, Epoch, ReplicaId, TargetId};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::shards::list_needed_targets;
 use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::storage::{DeleteReplicas, ListReplicas};
 use stripefs_rpc::Lane;
+use tokio::sync::Semaphore;
 
 use super::scan::Scanner;
 use super::target_checks::run_target_check;
 use super::{PAGE_SIZE, log_failure};
 use crate::Controller;
 use crate::reconciler::Demand;
+use crate::replica_index::list_unreferenced_replicas;
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_RESCAN_DELAY: Duration = Duration::from_millis(250);
 const MAX_RESCAN_DELAY: Duration = Duration::from_secs(5);
 /// Only the leader that has retired a replica knows its size. This covers any deficit.
 const UNKNOWN_RETIRED_BYTES: u64 = 1 << 48;
+/// A new leader searches all targets for orphans. Their first pages must not all cross its link, and fill its memory, at once.
+const MAX_ORPHAN_PAGE_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
@@ -51,17 +55,31 @@ struct Schedule {
 /// Runs each job that a target needs in a task of its own, so that a slow target delays no other.
 pub async fn supervise_targets(controller: Arc<Controller>) {
     let schedule = Arc::new(Mutex::new(Schedule::default()));
+    let page_permits = Arc::new(Semaphore::new(MAX_ORPHAN_PAGE_COUNT));
     log_failure("count earlier retired replicas", count_earlier_retirements(&controller).await);
     loop {
         let topology_change = controller.topology_change.notified();
         let jobs = list_jobs(&controller, &schedule).await;
         for (target, job) in log_failure("list target jobs", jobs).unwrap_or_default() {
             if schedule.lock().running_jobs.insert((target, job)) {
-                controller.spawn_task(|controller| run_job(controller, schedule.clone(), target, job));
+                controller.spawn_task(|controller| run_job(controller, schedule.clone(), page_permits.clone(), target, job));
             }
         }
         _ = controller.runtime.run_with_timeout(SUPERVISION_INTERVAL, topology_change).await;
     }
+}
+
+/// Seeks once for each target in the result, and never for another.
+fn list_targets_with_retirements(view: &dyn View, counters: &Counters) -> Result<BTreeSet<TargetId>, StoreError> {
+    let mut targets = BTreeSet::new();
+    let mut after = None;
+    while counters.retired_replica_count > 0
+        && let Some(((target, _), _)) = RETIRED_REPLICAS.scan_rows(view, &(), after.as_ref(), 1)?.pop()
+    {
+        targets.insert(target);
+        after = Some((target, ReplicaId(u64::MAX)));
+    }
+    Ok(targets)
 }
 
 /// Adds the retired replicas of earlier leaders to the pending frees.
@@ -69,11 +87,8 @@ async fn count_earlier_retirements(controller: &Arc<Controller>) -> Result<(), M
     let reader = controller.clone();
     controller
         .read_state_in_background(move |view, counters| {
-            let targets = Vec::from_iter(reader.cluster.read().targets.keys().copied());
-            for target in targets.into_iter().filter(|_| counters.retired_replica_count > 0) {
-                if !RETIRED_REPLICAS.scan_rows(view, &target, None, 1)?.is_empty() {
-                    reader.cluster.write().add_retired_bytes(target, UNKNOWN_RETIRED_BYTES);
-                }
+            for target in list_targets_with_retirements(view, &counters)? {
+                reader.cluster.write().add_retired_bytes(target, UNKNOWN_RETIRED_BYTES);
             }
             Ok(())
         })
@@ -88,22 +103,36 @@ async fn list_jobs(
     let (reader, schedule) = (controller.clone(), schedule.clone());
     controller
         .read_state_in_background(move |view, counters| {
-            // Copies, because a scan over deleted rows can take too long to hold a lock.
-            let (cluster, schedule) = (reader.cluster.read().clone(), schedule.lock().clone());
+            // A scan over deleted rows can take too long to hold a lock, so the rows are read first.
+            let retiring_targets = list_targets_with_retirements(view, &counters)?;
+            let is_evacuated = |cluster: &ClusterMap, id| cluster.is_draining(id) || cluster.needs_repair(id);
+            let (evacuated_targets, servers) = {
+                let cluster = reader.cluster.read();
+                let targets = cluster.targets.keys().copied().filter(|&id| is_evacuated(&cluster, id));
+                let servers = cluster.servers.iter().map(|(&id, server)| (id, server.record.name.clone()));
+                (Vec::from_iter(targets), Vec::from_iter(servers))
+            };
+            let mut replica_counts = BTreeMap::new();
+            for id in evacuated_targets {
+                replica_counts.insert(id, TargetCounts::load(view, id)?.referenced_replica_count);
+            }
+            let (mut agreeing_servers, mut unrecorded_drains) = (BTreeSet::new(), BTreeSet::new());
+            for (id, name) in servers {
+                agreeing_servers.extend(reader.has_server_agreed(&name).then_some(id));
+                unrecorded_drains.extend(reader.plan_drain_record(id).map(|_| id));
+            }
+            let schedule = schedule.lock().clone();
+            let cluster = reader.cluster.read();
             let (mut jobs, mut evacuation_counts) = (Vec::new(), Vec::new());
             for (&id, target) in &cluster.targets {
-                let counts = (cluster.is_draining(id) || cluster.needs_repair(id))
-                    .then(|| TargetCounts::load(view, id));
-                let evacuation_count = counts.transpose()?.map(|counts| counts.referenced_replica_count);
+                let evacuation_count = replica_counts.get(&id).copied().filter(|_| is_evacuated(&cluster, id));
                 evacuation_counts.push((id, evacuation_count));
                 let needs_evacuation =
                     needs_evacuation(&cluster, &counters, id) && evacuation_count > Some(0);
-                let has_agreed = reader.has_server_agreed(&cluster.get_server(id).record.name);
+                let has_agreed = agreeing_servers.contains(&target.record.server);
                 let needs_deletion = !schedule.running_jobs.contains(&(id, Job::DeleteRetired))
                     && ((has_agreed && cluster.is_available(id)) || cluster.is_lost(id))
-                    && (cluster.get_retired_bytes(id) > 0
-                        || (counters.retired_replica_count > 0
-                            && !RETIRED_REPLICAS.scan_rows(view, &id, None, 1)?.is_empty()));
+                    && (cluster.get_retired_bytes(id) > 0 || retiring_targets.contains(&id));
                 let needs_collection = has_agreed
                     && cluster.is_stable(id)
                     && schedule.orphan_collections.get(&id).is_none_or(|&(registration, time)| {
@@ -115,12 +144,13 @@ async fn list_jobs(
                     (Job::CheckRollback, target.record.needs_rollback_check),
                     (Job::DeleteRetired, needs_deletion),
                     (Job::CollectOrphans, needs_collection),
-                    (Job::RecordDrainSize, reader.plan_drain_record(target.record.server).is_some()),
+                    (Job::RecordDrainSize, unrecorded_drains.contains(&target.record.server)),
                 ];
                 jobs.extend(target.lineage.pending_checks.iter().map(|&check| (id, Job::Check(check))));
                 jobs.extend(needs.into_iter().filter(|(_, is_needed)| *is_needed).map(|(job, _)| (id, job)));
             }
-            reader.measure_drains(view, &cluster, &evacuation_counts)?;
+            drop(cluster);
+            reader.measure_drains(view, &evacuation_counts)?;
             let mut cluster = reader.cluster.write();
             evacuation_counts.into_iter().for_each(|(id, count)| cluster.record_evacuation_count(id, count));
             Ok(jobs)
@@ -128,7 +158,7 @@ async fn list_jobs(
         .await
 }
 
-async fn run_job(controller: Arc<Controller>, schedule: Arc<Mutex<Schedule>>, target: TargetId, job: Job) {
+async fn run_job(controller: Arc<Controller>, schedule: Arc<Mutex<Schedule>>, page_permits: Arc<Semaphore>, target: TargetId, job: Job) {
     let start_time = controller.runtime.get_boot_time();
     let registration = controller.cluster.read().get_registration(target);
     let result = match job {
@@ -136,7 +166,7 @@ async fn run_job(controller: Arc<Controller>, schedule: Arc<Mutex<Schedule>>, ta
         Job::CheckRollback => check_rollback(&controller, target).await,
         Job::Check(check) => run_target_check(&controller, target, check).await,
         Job::DeleteRetired => delete_retired_replicas(&controller, target).await,
-        Job::CollectOrphans => collect_orphans(&controller, target).await,
+        Job::CollectOrphans => collect_orphans(&controller, &page_permits, target).await,
         Job::RecordDrainSize => record_drain_size(&controller, target).await,
     };
     let has_succeeded = log_failure(&format!("{job:?} on target {target}"), result).is_some();
@@ -251,10 +281,11 @@ async fn delete_retired_replicas(
 }
 
 /// The command checks each candidate again, so a stale view cannot delete a replica.
-async fn collect_orphans(controller: &Arc<Controller>, target: TargetId) -> Result<(), MetadataError> {
+async fn collect_orphans(controller: &Arc<Controller>, page_permits: &Semaphore, target: TargetId) -> Result<(), MetadataError> {
     // The next collection checks later replicas, so that this one ends however fast they are created.
     let (mut after, last_replica) = (None, controller.read_state(|_, counters| Ok(counters.last_replica))?);
     while after < Some(last_replica) {
+        let _permit = page_permits.acquire().await;
         let listing = controller.call_storage(
             get_address(controller, target),
             Lane::Background,
@@ -267,14 +298,9 @@ async fn collect_orphans(controller: &Arc<Controller>, target: TargetId) -> Resu
         let start_time = controller.runtime.get_boot_time();
         let replicas = controller
             .read_state_in_background(move |view, _| {
-                let (mut orphans, last_retained) = (Vec::new(), LAST_RETAINED_REPLICA.get_row(view, &())?);
-                for key in page.iter().map(|stored| (stored.identity.file, stored.replica)) {
-                    if Some(key.1) > last_retained && TARGET_REPLICAS.get_row(view, &(target, key))?.is_none()
-                    {
-                        orphans.push(key);
-                    }
-                }
-                Ok(orphans)
+                let last_retained = LAST_RETAINED_REPLICA.get_row(view, &())?;
+                let keys = page.iter().map(|stored| (stored.identity.file, stored.replica));
+                list_unreferenced_replicas(view, target, keys.filter(|key| Some(key.1) > last_retained).collect())
             })
             .await?;
         // A new leader checks every replica of the cluster, so all targets together get a fifth of one core.

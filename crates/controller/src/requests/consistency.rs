@@ -14,7 +14,7 @@ use futures::future::join_all;
 use stripefs_consensus::{StoreError, View};
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::tables::{FILES, RETIRED_REPLICAS, TARGET_REPLICAS};
-use stripefs_controller_state::record::{ObjectRecord, ShardLocation};
+use stripefs_controller_state::record::{FileRecord, ObjectRecord, ShardLocation};
 use stripefs_layout::{Epoch, FileId, ReplicaId, ShardId, TargetId};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::*;
@@ -24,8 +24,10 @@ use stripefs_protocol::verification::{CodewordDefect, VerificationDepth, VerifyC
 use stripefs_rpc::Lane;
 
 use crate::Controller;
+use crate::replica_index::list_unreferenced_replicas;
 
 const PAGE_SIZE: usize = 1024;
+const MAX_PRIMARY_COUNT: usize = 16 * PAGE_SIZE;
 
 #[derive(Debug, thiserror::Error)]
 enum CheckError {
@@ -64,8 +66,12 @@ fn find_referring_object(
     (file, replica): (FileId, ReplicaId),
 ) -> Result<Option<ObjectRecord>, StoreError> {
     let Some(record) = FILES.get_row(view, &file)? else { return Ok(None) };
-    let object = record.objects.into_iter().find(|object| object.get_primary().id == replica);
-    Ok(object.filter(|object| !record.striping.groups.is_empty() || lacks_history(object)))
+    Ok(list_referring_objects(record).find(|object| object.get_primary().id == replica))
+}
+
+fn list_referring_objects(record: FileRecord) -> impl Iterator<Item = ObjectRecord> {
+    let has_groups = !record.striping.groups.is_empty();
+    record.objects.into_iter().filter(move |object| has_groups || lacks_history(object))
 }
 
 /// The damaged replicas of the targets that have any. `None` is a target that has not named them.
@@ -141,6 +147,27 @@ impl Controller {
             Err(CheckError::Target(failure)) => Ok(Err(failure)),
             Err(CheckError::Metadata(error)) => Err(error),
         }
+    }
+
+    pub async fn list_referring_primaries(
+        self: &Arc<Self>,
+        ListReferringPrimaries { after }: ListReferringPrimaries,
+    ) -> Result<ReferringPrimaries, MetadataError> {
+        self.read_state_in_background(move |view, _| {
+            let mut page = ReferringPrimaries::default();
+            for (file, record) in FILES.scan_rows(view, &(), after.as_ref(), PAGE_SIZE)? {
+                page.primaries.extend(list_referring_objects(record).map(|object| {
+                    let primary = object.get_primary();
+                    (primary.target, CheckCursor::Fragments { after: Some((file, primary.id)), offset: Some(0) })
+                }));
+                page.next = Some(file);
+                if page.primaries.len() >= MAX_PRIMARY_COUNT {
+                    break;
+                }
+            }
+            Ok(page)
+        })
+        .await
     }
 
     async fn call_target<C: Call<Error = StorageError>>(
@@ -311,10 +338,11 @@ impl Controller {
         let next = next.or(Some(CheckCursor::Fragments { after: None, offset: None }));
         self.confirm_leadership().await?;
         let unknown = self.read_state_in_background(move |view, _| {
-            let mut unknown = Vec::new();
+            let keys = page.iter().map(|stored| (stored.identity.file, stored.replica));
+            let (unreferenced, mut unknown) = (list_unreferenced_replicas(view, target, keys.collect())?, Vec::new());
             for stored in page {
                 let (file, object, replica) = (stored.identity.file, stored.identity.object, stored.replica);
-                if TARGET_REPLICAS.get_row(view, &(target, (file, replica)))?.is_none()
+                if unreferenced.binary_search(&(file, replica)).is_ok()
                     && RETIRED_REPLICAS.get_row(view, &(target, replica))?.is_none()
                 {
                     let is_shard = stored.identity == ObjectIdentity { file, ..ObjectIdentity::default() };

@@ -1,8 +1,10 @@
 //! Finds the files that a stop of some servers would make unreadable or unwritable.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::future::try_join_all;
+use stripefs_consensus::{StoreError, View};
 use stripefs_controller_state::record::tables::{FILES, TARGET_REPLICAS};
 use stripefs_controller_state::record::{
     FileRecord, GroupRecord, ObjectRecord, Replica, ShardLocation, ShardRecord,
@@ -23,7 +25,11 @@ use super::consistency::KnownDamage;
 use crate::Controller;
 use crate::verification::are_witnesses_sufficient;
 
-const STOP_CHECK_PAGE_SIZE: usize = 4096;
+const STOP_CHECK_BATCH_SIZE: usize = 4096;
+/// Each file costs a random read of its record, so the batches of a page run in parallel.
+const STOP_CHECK_BATCH_COUNT: usize = 4;
+
+type Cursor = (TargetId, FileId);
 
 impl Controller {
     pub async fn check_server_stop(
@@ -41,45 +47,63 @@ impl Controller {
             targets.filter(|&target| request.servers.contains(&cluster.get_server_id(target))).collect()
         };
         self.wait_for_discovery().await;
-        let (controller, damage) = (self.clone(), self.collect_known_damage().await);
-        self.read_state_in_background(move |view, _| {
-            let cluster = controller.get_confirmed_cluster();
-            let after = request.after.map(|(target, file)| (target, (file, ReplicaId(u64::MAX))));
-            let mut check = StopCheck::default();
-            for target in stopped.range(after.map_or(TargetId(0), |key| key.0)..) {
-                let after = after.filter(|key| key.0 == *target);
-                for ((_, (file, _)), ()) in
-                    TARGET_REPLICAS.scan_rows(view, target, after.as_ref(), STOP_CHECK_PAGE_SIZE)?
-                {
-                    if check.next.replace((*target, file)) != Some((*target, file))
-                        && let Some(record) = FILES.get_row(view, &file)?
-                    {
-                        let min_copies = record.get_min_copy_count(controller.options.min_copies);
-                        let seal_end = record.load_seal_end(view, file)?;
-                        let blocker =
-                            find_stop_blocker(&cluster, &record, seal_end, &stopped, &damage, min_copies);
-                        check.blockers.extend(blocker.map(|blocker| (file, blocker)));
-                    }
-                }
-                if check.next.is_some() {
-                    break;
-                }
+        let shared = Arc::new((stopped, self.collect_known_damage().await));
+        let reader = shared.clone();
+        let page = self.read_state_in_background(move |view, _| list_page(view, &reader.0, request.after));
+        let (files, next) = page.await?;
+        let checks = files.chunks(STOP_CHECK_BATCH_SIZE).map(|files| {
+            let (controller, shared, files) = (self.clone(), shared.clone(), files.to_vec());
+            self.read_state_in_background(move |view, _| controller.find_stop_blockers(view, &files, &shared.0, &shared.1))
+        });
+        let mut blockers = try_join_all(checks).await?.concat();
+        if next.is_none() {
+            let cluster = self.get_confirmed_cluster();
+            if !are_witnesses_sufficient(&cluster, |id, server| server.is_up && !request.servers.contains(&id)) {
+                blockers.push((FileId::ROOT, StopBlocker::TooFewWitnesses));
+            } else if blocks_new_objects(&cluster, &shared.0, self.options.min_copies) {
+                blockers.push((FileId::ROOT, StopBlocker::TooFewDomainsForNewObjects));
             }
-            if check.next.is_none()
-                && !are_witnesses_sufficient(&cluster, |id, server| {
-                    server.is_up && !request.servers.contains(&id)
-                })
-            {
-                check.blockers.push((FileId::ROOT, StopBlocker::TooFewWitnesses));
-            } else if check.next.is_none()
-                && blocks_new_objects(&cluster, &stopped, controller.options.min_copies)
-            {
-                check.blockers.push((FileId::ROOT, StopBlocker::TooFewDomainsForNewObjects));
-            }
-            Ok(check)
-        })
-        .await
+        }
+        Ok(StopCheck { blockers, next })
     }
+
+    fn find_stop_blockers(
+        &self,
+        view: &dyn View,
+        files: &[FileId],
+        stopped: &BTreeSet<TargetId>,
+        damage: &KnownDamage,
+    ) -> Result<Vec<(FileId, StopBlocker)>, StoreError> {
+        let (cluster, mut spare_pools, mut blockers) = (self.get_confirmed_cluster(), BTreeMap::new(), Vec::new());
+        for &file in files {
+            let Some(record) = FILES.get_row(view, &file)? else { continue };
+            let min_copies = record.get_min_copy_count(self.options.min_copies);
+            let seal_end = record.load_seal_end(view, file)?;
+            let blocker = find_stop_blocker(&cluster, &record, seal_end, stopped, damage, &mut spare_pools, min_copies);
+            blockers.extend(blocker.map(|blocker| (file, blocker)));
+        }
+        Ok(blockers)
+    }
+}
+
+/// Returns the files of one page, and the cursor of the next. Only the last page is empty.
+fn list_page(
+    view: &dyn View,
+    stopped: &BTreeSet<TargetId>,
+    after: Option<Cursor>,
+) -> Result<(Vec<FileId>, Option<Cursor>), StoreError> {
+    let after = after.map(|(target, file)| (target, (file, ReplicaId(u64::MAX))));
+    let (mut keys, page_size) = (Vec::new(), STOP_CHECK_BATCH_COUNT * STOP_CHECK_BATCH_SIZE);
+    for target in stopped.range(after.map_or(TargetId(0), |key| key.0)..) {
+        let after = after.filter(|key| key.0 == *target);
+        let rows = TARGET_REPLICAS.scan_rows(view, target, after.as_ref(), page_size - keys.len())?;
+        keys.extend(rows.into_iter().map(|((target, (file, _)), ())| (target, file)));
+        if keys.len() == page_size {
+            break;
+        }
+    }
+    let files = BTreeSet::from_iter(keys.iter().map(|&(_, file)| file));
+    Ok((files.into_iter().collect(), keys.last().copied()))
 }
 
 /// Returns whether the stop ends a pool's ability to take the writes of files without objects, which no target lists.
@@ -122,6 +146,7 @@ fn find_stop_blocker(
     seal_end: Epoch,
     stopped: &BTreeSet<TargetId>,
     damage: &KnownDamage,
+    spare_pools: &mut BTreeMap<Option<String>, SpareTargets>,
     min_copies: u8,
 ) -> Option<StopBlocker> {
     let survives =
@@ -159,16 +184,42 @@ fn find_stop_blocker(
     if !list_live_groups(record).all(|group| can_decode_group(cluster, group, stopped, damage)) {
         return Some(StopBlocker::TooFewShards);
     }
-    let placement = Placement { pool: record.get_placement().pool, ..Placement::default() };
-    // A drain can end at any time, and its server then takes no data.
-    let candidates = Candidates::new(cluster, &placement, 0, false);
-    let spare = candidates.list_targets(0).filter(|target| !stopped.contains(target));
-    let spare: Vec<_> = spare.collect();
-    let domains: BTreeSet<_> = spare.iter().map(|&target| cluster.get_domain(target)).collect();
-    if domains.len() < min_copies.into() {
+    let pool = cluster.resolve_pool(&record.get_placement().pool).clone();
+    let spare = spare_pools.entry(pool).or_insert_with_key(|pool| SpareTargets::new(cluster, pool, stopped));
+    if spare.best_targets.len() < min_copies.into() {
         return Some(StopBlocker::TooFewDomains);
     }
-    (!can_replace_members(cluster, record, stopped, &spare, min_copies)).then_some(StopBlocker::NoSpace)
+    (!can_replace_members(cluster, record, stopped, spare, min_copies)).then_some(StopBlocker::NoSpace)
+}
+
+/// The targets of one pool that can take data after the stop. They are the same for all of the pool's files.
+struct SpareTargets {
+    /// The one with the most free space in each failure domain.
+    best_targets: Vec<TargetId>,
+    /// All of them together have space for the data of the stopped targets.
+    has_total_space: bool,
+}
+
+impl SpareTargets {
+    fn new(cluster: &ClusterMap, pool: &Option<String>, stopped: &BTreeSet<TargetId>) -> Self {
+        let placement = Placement { pool: pool.clone(), ..Placement::default() };
+        // A drain can end at any time, and its server then takes no data.
+        let candidates = Candidates::new(cluster, &placement, 0, false);
+        let (mut best_targets, mut spare_bytes) = (BTreeMap::new(), 0_u64);
+        for target in candidates.list_targets(0).filter(|target| !stopped.contains(target)) {
+            let space = cluster.get_space(target);
+            spare_bytes = spare_bytes.saturating_add(space.get_unreserved_bytes());
+            let ranked = ((space.has_free_space(0), space.get_copy_limit()), target);
+            let best = best_targets.entry(cluster.get_domain(target)).or_insert(ranked);
+            *best = ranked.max(*best);
+        }
+        let in_pool =
+            stopped.iter().filter(|&&target| pool.is_none() || *pool == cluster.get_server(target).record.pool);
+        let stopped_bytes =
+            in_pool.map(|&target| cluster.get_space(target).usage.stored_bytes).fold(0, u64::saturating_add);
+        let best_targets = best_targets.into_values().map(|(_, target)| target).collect();
+        Self { best_targets, has_total_space: stopped_bytes <= spare_bytes }
+    }
 }
 
 /// Returns whether `spare` has space for all data of the `stopped` targets, and for each replacement that the writes of
@@ -177,16 +228,9 @@ fn can_replace_members(
     cluster: &ClusterMap,
     record: &FileRecord,
     stopped: &BTreeSet<TargetId>,
-    spare: &[TargetId],
+    spare: &SpareTargets,
     min_copies: u8,
 ) -> bool {
-    let pool = cluster.resolve_pool(&record.get_placement().pool).clone();
-    let in_pool =
-        stopped.iter().filter(|&&target| pool.is_none() || pool == cluster.get_server(target).record.pool);
-    let stopped_bytes =
-        in_pool.map(|&target| cluster.get_space(target).usage.stored_bytes).fold(0, u64::saturating_add);
-    let spare_bytes = spare.iter().map(|&target| cluster.get_space(target).get_unreserved_bytes());
-    let has_total_space = stopped_bytes <= spare_bytes.fold(0, u64::saturating_add);
     record.objects.iter().all(|object| {
         let (leaving, staying): (Vec<&Replica>, _) =
             object.list_copies().partition(|copy| stopped.contains(&copy.target));
@@ -197,8 +241,8 @@ fn can_replace_members(
             let usage = cluster.get_space(source.target).usage;
             required_bytes = required_bytes.max(usage.stored_bytes / usage.replica_count.max(1));
         }
-        has_total_space
-            && spare.iter().any(|&target| {
+        spare.has_total_space
+            && spare.best_targets.iter().any(|&target| {
                 staying.iter().all(|copy| cluster.get_domain(copy.target) != cluster.get_domain(target))
                     && cluster.get_space(target).has_free_space(required_bytes)
             })

@@ -8,7 +8,6 @@ use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::rebalance::scale_bytes;
 use stripefs_controller_state::record::tables::DRAIN_SIZES;
 use stripefs_layout::{BootTime, ServerId, TargetId};
-use stripefs_planning::cluster::ClusterMap;
 use stripefs_protocol::metadata::DrainProgress;
 
 use crate::Controller;
@@ -69,10 +68,10 @@ impl Controller {
     pub(crate) fn measure_drains(
         &self,
         view: &dyn View,
-        cluster: &ClusterMap,
         referenced_counts: &[(TargetId, Option<u64>)],
     ) -> Result<(), StoreError> {
         let mut remainders = BTreeMap::<ServerId, Remainder>::new();
+        let cluster = self.cluster.read();
         for &(target, count) in referenced_counts {
             let Some(count) = count.filter(|&count| count > 0 && cluster.is_draining(target)) else {
                 continue;
@@ -90,6 +89,7 @@ impl Controller {
             remainder.bytes = remainder.bytes.saturating_add(stored_bytes);
             remainder.has_retired_replicas |= usage.replica_count > count;
         }
+        drop(cluster);
         if !remainders.is_empty() {
             let mailboxes: Vec<_> = self.mailboxes.lock().values().cloned().collect();
             for mailbox in mailboxes {

@@ -103,6 +103,9 @@ impl Leader {
             Request::CheckServerStop(request) => {
                 encode_response::<CheckServerStop>(controller.check_server_stop(request).await?)
             }
+            Request::ListReferringPrimaries(request) => {
+                encode_response::<ListReferringPrimaries>(controller.list_referring_primaries(request).await?)
+            }
             Request::CheckTarget(request) => {
                 encode_response::<CheckTarget>(controller.check_target(request).await?)
             }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashSet;
 use stripefs_layout::{DEFAULT_COPY_COUNT, Placement, TargetId};
 use stripefs_protocol::metadata::ServerState;
 
@@ -15,8 +16,14 @@ pub struct Spread {
 
 impl ClusterMap {
     pub fn compute_spread(&self, targets: impl Iterator<Item = TargetId>) -> Spread {
-        let domains: Vec<_> = targets.map(|target| self.get_domain(target)).collect();
-        Spread { target_count: domains.len(), domain_count: BTreeSet::from_iter(domains).len() }
+        // A server can have hundreds of targets, and names are far slower to compare than IDs.
+        let (mut servers, mut target_count) = (FxHashSet::default(), 0);
+        for target in targets {
+            servers.insert(self.get_server_id(target));
+            target_count += 1;
+        }
+        let domains = servers.iter().map(|server| &self.servers[server].record.failure_domain);
+        Spread { target_count, domain_count: BTreeSet::from_iter(domains).len() }
     }
 
     /// A target that is down counts until its repair begins, so that a restart does not change the code of new files.

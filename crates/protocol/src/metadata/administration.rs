@@ -79,6 +79,7 @@ define_requests! {
         ListImports => Vec<ImportStatus>,
         SetJobLimits => (),
         ListJobLimits => Vec<(JobSubject, JobLimits)>,
+        ListReferringPrimaries => ReferringPrimaries,
     }
 }
 

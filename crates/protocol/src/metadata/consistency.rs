@@ -68,5 +68,20 @@ pub struct CheckedPage {
     pub next: Option<CheckCursor>,
 }
 
+/// Lists one page of the replicas of all targets at which [`CheckCursor::Fragments`] would stop. It reads each record once
+/// and in stored order, whereas that cursor reads one for each replica. Needs version 5.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListReferringPrimaries {
+    pub after: Option<FileId>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReferringPrimaries {
+    /// Each with the cursor that starts its check. That has ended once a cursor has no `offset`.
+    pub primaries: Vec<(TargetId, CheckCursor)>,
+    /// The `after` of the next page.
+    pub next: Option<FileId>,
+}
+
 /// Why the target gave no answer. It is not a `MetadataError`, which a client would retry.
 pub type CheckFailure = String;

@@ -1,11 +1,11 @@
 //! `stripefs fsck`.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use clap::Args;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::json;
@@ -17,12 +17,14 @@ use stripefs_client::Administration;
 use stripefs_layout::{ReplicaId, TargetId};
 use stripefs_node::monitoring::servers::is_server_needed;
 use stripefs_protocol::metadata::{
-    CheckCursor, CheckTarget, Inconsistency, InconsistencyKind, ReplicaOwner, ServerStatus,
+    CheckCursor, CheckTarget, Inconsistency, InconsistencyKind, ListReferringPrimaries, ReplicaOwner, ServerStatus,
 };
 use stripefs_terminal::output::{ProgressUnit, create_progress_bar, escape_text, print_json, print_line};
 
 /// Bounds the load on the metadata leader, which compares one page for each.
 const CONCURRENT_TARGET_COUNT: usize = 8;
+/// The leader only relays the check of an object, which waits for the disks of its shards.
+const CONCURRENT_OBJECT_COUNT: usize = 64;
 const EXIT_INCONSISTENT: u8 = 3;
 const EXIT_INCOMPLETE: u8 = 4;
 
@@ -67,6 +69,7 @@ struct Check<'a> {
     totals: RefCell<Totals>,
     servers: &'a [ServerStatus],
     incomplete_shards: RefCell<BTreeSet<ReplicaId>>,
+    unchecked_targets: RefCell<BTreeSet<TargetId>>,
 }
 
 impl Check<'_> {
@@ -118,26 +121,19 @@ impl Check<'_> {
         Ok(())
     }
 
-    async fn check_target(&self, server: &ServerStatus, target: TargetId) -> Result<()> {
-        let mut next = Some(CheckCursor::START);
-        while let Some(cursor) = next {
+    /// Checks the pages from `cursor` until `is_end` accepts the next one. Returns whether it has reached such a page.
+    async fn check_pages(
+        &self,
+        (server, target): (&ServerStatus, TargetId),
+        cursor: CheckCursor,
+        is_end: impl Fn(CheckCursor) -> bool,
+    ) -> Result<bool> {
+        let mut next = Some(cursor);
+        while let Some(cursor) = next.filter(|_| !self.unchecked_targets.borrow().contains(&target)) {
             let request = CheckTarget { target, cursor, repairs: self.arguments.repair };
             let page = match retry_query(async || self.administration.call(request.clone()).await).await? {
                 Ok(page) => page,
-                Err(reason) => {
-                    self.totals.borrow_mut().unchecked_target_count += 1;
-                    return self.print_finding(
-                        format!(
-                            "unchecked: target {target} on {}: {}",
-                            escape_text(&server.name),
-                            escape_text(&reason)
-                        ),
-                        json!({
-                            "kind": "unchecked", "server": server.id, "server_name": server.name,
-                            "target": target, "reason": reason,
-                        }),
-                    );
-                }
+                Err(reason) => return self.report_unchecked_target(server, target, &reason).map(|()| false),
             };
             if let CheckCursor::Referenced { .. } = cursor {
                 self.totals.borrow_mut().referenced_replica_count += page.replica_count;
@@ -148,9 +144,61 @@ impl Check<'_> {
             if !page.inconsistencies.is_empty() {
                 self.report_inconsistencies(server, page.inconsistencies).await?;
             }
+            if page.next.is_some_and(&is_end) {
+                return Ok(true);
+            }
             next = page.next;
         }
-        self.totals.borrow_mut().checked_target_count += 1;
+        Ok(false)
+    }
+
+    fn report_unchecked_target(&self, server: &ServerStatus, target: TargetId, reason: &str) -> Result<()> {
+        if !self.unchecked_targets.borrow_mut().insert(target) {
+            return Ok(());
+        }
+        self.print_finding(
+            format!("unchecked: target {target} on {}: {}", escape_text(&server.name), escape_text(reason)),
+            json!({
+                "kind": "unchecked", "server": server.id, "server_name": server.name,
+                "target": target, "reason": reason,
+            }),
+        )
+    }
+
+    /// Checks the codewords of the primaries on `targets`, in one pass over all files.
+    async fn check_fragments(&self, targets: &BTreeMap<TargetId, &ServerStatus>) -> Result<()> {
+        let mut request = ListReferringPrimaries { after: None };
+        loop {
+            let page = retry_query(async || self.administration.call(request.clone()).await).await?;
+            let checks = page.primaries.into_iter().filter_map(|(target, cursor)| {
+                let is_end = |next| matches!(next, CheckCursor::Fragments { offset: None, .. });
+                Some(self.check_pages((targets.get(&target)?, target), cursor, is_end).map_ok(drop))
+            });
+            stream::iter(checks).buffer_unordered(CONCURRENT_OBJECT_COUNT).try_collect::<()>().await?;
+            request.after = page.next;
+            if request.after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn check_targets(&self, targets: &[(&ServerStatus, TargetId)]) -> Result<()> {
+        // The pass over all files would cost more than it saves for a few servers.
+        let shares_pass =
+            self.arguments.servers.is_empty() && self.administration.fetch_cluster_version().await?.is_current();
+        let check_target = async |&(server, target): &(_, TargetId)| {
+            let is_end = |next| shares_pass && matches!(next, CheckCursor::Fragments { .. });
+            let has_fragments = self.check_pages((server, target), CheckCursor::START, is_end).await?;
+            anyhow::Ok(has_fragments.then_some((target, server)))
+        };
+        let checks = stream::iter(targets).map(check_target).buffer_unordered(CONCURRENT_TARGET_COUNT);
+        let remaining = BTreeMap::from_iter(checks.try_collect::<Vec<_>>().await?.into_iter().flatten());
+        if !remaining.is_empty() {
+            self.check_fragments(&remaining).await?;
+        }
+        let (totals, unchecked_count) = (&mut *self.totals.borrow_mut(), self.unchecked_targets.borrow().len());
+        totals.unchecked_target_count = unchecked_count as u64;
+        totals.checked_target_count = (targets.len() - unchecked_count) as u64;
         Ok(())
     }
 }
@@ -209,12 +257,9 @@ impl FsckArguments {
             totals: RefCell::default(),
             servers: &status.servers,
             incomplete_shards: RefCell::default(),
+            unchecked_targets: RefCell::default(),
         };
-        stream::iter(list_targets())
-            .map(|(server, target)| check.check_target(server, target.id))
-            .buffer_unordered(CONCURRENT_TARGET_COUNT)
-            .try_collect::<()>()
-            .await?;
+        check.check_targets(&Vec::from_iter(list_targets().map(|(server, target)| (server, target.id)))).await?;
         check.progress.finish_and_clear();
         let totals = check.totals.into_inner();
         self.print_totals(&totals)?;

@@ -9,7 +9,7 @@ use stripefs_client::{Placement, StripingChange};
 use stripefs_engine::{Change, FragmentWriter, ShardChange, Store};
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{FragmentKey, ShardRoute};
-use stripefs_protocol::metadata::{CheckCursor, CheckTarget, InconsistencyKind, ReplicaOwner};
+use stripefs_protocol::metadata::{CheckCursor, CheckTarget, InconsistencyKind, ListReferringPrimaries, ReplicaOwner};
 use stripefs_protocol::storage::{Operation, StorageRequest};
 use stripefs_protocol::verification::{
     CodewordDefect, SharedCodewordSearch, VerificationDepth, VerifyCodewords,
@@ -188,6 +188,25 @@ async fn a_read_of_a_corrupt_fragment_starts_its_repair() {
     sleep_seconds(10).await;
     assert_eq!(test.read_stored_fragment(&fragment), expected);
     assert_eq!(test.check_targets(false).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_pass_over_all_files_leads_fsck_to_a_missing_fragment() {
+    let test = CodedFile::start(6, 1).await;
+    test.write_units(1, 6).await;
+    let fragment = test.find_fragment(4, 2).await;
+    test.inject_damage(&fragment, Damage::Deleted);
+    let administration = test.client.get_administration();
+    let page = administration.call(ListReferringPrimaries { after: None }).await.unwrap();
+    let mut findings = Vec::new();
+    for (target, cursor) in page.primaries {
+        let checked = administration.call(CheckTarget { target, cursor, repairs: false }).await.unwrap().unwrap();
+        findings.extend(checked.inconsistencies.iter().map(|finding| (finding.kind, finding.owner)));
+    }
+    assert_eq!(findings, [(InconsistencyKind::Incomplete, ReplicaOwner::Shard(Some(fragment.0.shard)))]);
+    assert_eq!(page.next, Some(test.file.get_id()));
+    let last_page = administration.call(ListReferringPrimaries { after: page.next }).await.unwrap();
+    assert_eq!((last_page.primaries, last_page.next), (Vec::new(), None));
 }
 
 #[tokio::test(start_paused = true)]
