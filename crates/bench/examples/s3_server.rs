@@ -21,7 +21,8 @@ struct Arguments {
 fn main() -> anyhow::Result<()> {
     let Arguments { address, directory, keys_path } = Arguments::parse();
     let _server = S3Server::start_at(&directory, address);
-    let mut file = std::fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(keys_path)?;
+    let mut file =
+        std::fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(keys_path)?;
     writeln!(file, "access_key_id = {ACCESS_KEY_ID:?}\nsecret_access_key = {SECRET_ACCESS_KEY:?}")?;
     loop {
         std::thread::park();

@@ -24,7 +24,8 @@ pub(crate) fn list_unreferenced_replicas(
         let rows = TARGET_REPLICAS.scan_rows(view, &target, Some(&(target, first)), scan_length)?;
         let last_key = rows.get(scan_length - 1).map(|&((_, key), ())| key);
         let covered;
-        (covered, remaining) = rest.split_at(rest.partition_point(|&key| last_key.is_none_or(|last| key <= last)));
+        (covered, remaining) =
+            rest.split_at(rest.partition_point(|&key| last_key.is_none_or(|last| key <= last)));
         let is_absent = |&&key: &&_| key != first && rows.binary_search(&((target, key), ())).is_err();
         unreferenced.extend(covered.iter().filter(is_absent));
         scan_length = (2 * covered.len()).min(remaining.len()).max(MIN_SCAN_LENGTH);
@@ -56,8 +57,12 @@ mod tests {
         insertion.unwrap();
         for (start, step) in [(0, 1), (ROW_COUNT - 500, 1), (3, 2), (0, 23)] {
             let numbers = (0..1000).map(|index| start + index * step);
-            let expected = Vec::from_iter(numbers.clone().filter(|number| !is_referenced(number)).map(get_key));
-            assert_eq!(list_unreferenced_replicas(&view, TARGET, numbers.rev().map(get_key).collect()).unwrap(), expected);
+            let expected =
+                Vec::from_iter(numbers.clone().filter(|number| !is_referenced(number)).map(get_key));
+            assert_eq!(
+                list_unreferenced_replicas(&view, TARGET, numbers.rev().map(get_key).collect()).unwrap(),
+                expected
+            );
         }
     }
 }

@@ -26,7 +26,12 @@ fn start_disk() -> Arc<MemoryStore> {
     store
 }
 
-async fn start_server(configuration: &Configuration, rack_index: usize, index: usize, target_count: usize) -> Result<()> {
+async fn start_server(
+    configuration: &Configuration,
+    rack_index: usize,
+    index: usize,
+    target_count: usize,
+) -> Result<()> {
     let credential = configuration.load_credential()?;
     let listener = Listener::bind(([127, 0, 1, 1 + rack_index as u8], 0).into(), &credential)?;
     let (runtime, transport) =
@@ -47,7 +52,8 @@ async fn start_server(configuration: &Configuration, rack_index: usize, index: u
 pub async fn run_rack(arguments: &Arguments, rack_index: usize) -> Result<()> {
     let configuration =
         Configuration::load(&arguments.directory.join("nodes").join(NodeName::for_storage(0).to_string()))?;
-    let starts = (0..arguments.rack_size).map(|index| start_server(&configuration, rack_index, index, arguments.target_count));
+    let starts = (0..arguments.rack_size)
+        .map(|index| start_server(&configuration, rack_index, index, arguments.target_count));
     futures::future::try_join_all(starts).await?;
     println!("null");
     tokio::task::spawn_blocking(|| std::io::stdin().lines().count()).await?;

@@ -146,7 +146,11 @@ impl Testbed {
     }
 
     async fn create_files(&self) -> Result<Vec<FileId>> {
-        stream::iter(0..QUEUED_FILE_COUNT).map(|_| self.create_file()).buffer_unordered(256).try_collect().await
+        stream::iter(0..QUEUED_FILE_COUNT)
+            .map(|_| self.create_file())
+            .buffer_unordered(256)
+            .try_collect()
+            .await
     }
 
     async fn migrate_many_files(&mut self) -> Result<Value> {

@@ -169,9 +169,13 @@ impl Testbed {
         let result = self.run_step(step).await?;
         let worker_times = [sum_cpu_times(&self.racks)?, sum_cpu_times(&self.groups)?];
         let (duration, cpu_times) = (start_time.elapsed(), self.measure_cpu_times()?);
-        let get_percentage = |(end, start): (Duration, Duration)| (end.saturating_sub(start).div_duration_f64(duration) * 100.0) as u64;
-        let cpu_percentages: Vec<_> = std::iter::zip(cpu_times, start_cpu_times).map(get_percentage).collect();
-        let worker_percentages: Vec<_> = std::iter::zip(worker_times, start_worker_times).map(get_percentage).collect();
+        let get_percentage = |(end, start): (Duration, Duration)| {
+            (end.saturating_sub(start).div_duration_f64(duration) * 100.0) as u64
+        };
+        let cpu_percentages: Vec<_> =
+            std::iter::zip(cpu_times, start_cpu_times).map(get_percentage).collect();
+        let worker_percentages: Vec<_> =
+            std::iter::zip(worker_times, start_worker_times).map(get_percentage).collect();
         let rack_descriptors = self.racks.iter().map(|rack| count_descriptors(rack.get_process_id()?));
         let max_rack_descriptor_count = rack_descriptors.collect::<Result<Vec<_>>>()?.into_iter().max();
         let totals = send_order(&mut self.groups, Order::Report).await?;

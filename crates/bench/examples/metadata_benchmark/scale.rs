@@ -11,7 +11,10 @@ use serde_json::{Value, json};
 use stripefs_client::{Client, get_current_user};
 use stripefs_layout::{ServerId, TargetId};
 use stripefs_local::{Launcher, LocalCluster, NodeKind, NodeName};
-use stripefs_protocol::metadata::{CheckCursor, CheckServerStop, CheckTarget, ClusterStatus, ListReferringPrimaries, MetadataReplicaStatus, ServerState, SetServerState};
+use stripefs_protocol::metadata::{
+    CheckCursor, CheckServerStop, CheckTarget, ClusterStatus, ListReferringPrimaries, MetadataReplicaStatus,
+    ServerState, SetServerState,
+};
 
 use crate::calls::{create_directory, create_file, measure_changes};
 use crate::meter::{Meter, describe_latencies, round_figure};
@@ -144,7 +147,8 @@ impl Run {
 
     async fn measure_stop_check(&self) -> Result<Value> {
         let administration = self.meter.clients[0].get_administration();
-        let (mut request, start_time) = (CheckServerStop { servers: vec![ServerId(0)], after: None }, Instant::now());
+        let (mut request, start_time) =
+            (CheckServerStop { servers: vec![ServerId(0)], after: None }, Instant::now());
         loop {
             let page = administration.call(request.clone()).await?;
             ensure!(page.blockers.is_empty(), "the stop is blocked by {:?}", page.blockers.first());
@@ -159,7 +163,8 @@ impl Run {
         let administration = self.meter.clients[0].get_administration();
         let (mut next, mut seconds, mut replica_count) = (Some(CheckCursor::START), [0.0; 3], 0);
         while let Some(cursor) = next {
-            let (request, start_time) = (CheckTarget { target: TargetId(1), cursor, repairs: false }, Instant::now());
+            let (request, start_time) =
+                (CheckTarget { target: TargetId(1), cursor, repairs: false }, Instant::now());
             let page = administration.call(request).await?.map_err(anyhow::Error::msg)?;
             ensure!(page.inconsistencies.is_empty(), "fsck has found {:?}", page.inconsistencies.first());
             let pass_index = match cursor {

@@ -84,8 +84,12 @@ impl Service for StubService {
                     .respond::<CatchUp>(Ok(CatchUpStatus { has_finished_pass: true, ..Default::default() }));
             }
             Ok(StorageRequest::DeleteReplicas(_)) => responder.respond::<DeleteReplicas>(Ok(())),
-            Ok(StorageRequest::FindAbsentReplicas(_)) => responder.respond::<FindAbsentReplicas>(Ok(Vec::new())),
-            Ok(StorageRequest::FindDamagedReplicas(_)) => responder.respond::<FindDamagedReplicas>(Ok(Default::default())),
+            Ok(StorageRequest::FindAbsentReplicas(_)) => {
+                responder.respond::<FindAbsentReplicas>(Ok(Vec::new()))
+            }
+            Ok(StorageRequest::FindDamagedReplicas(_)) => {
+                responder.respond::<FindDamagedReplicas>(Ok(Default::default()))
+            }
             Ok(StorageRequest::ListReplicas(call)) => {
                 tokio::spawn(
                     async move { responder.respond::<ListReplicas>(Ok(self.list_replicas(call).await)) },

@@ -188,9 +188,9 @@ pub fn record_heartbeats(
     let mut registrations = BTreeMap::new();
     for sample in samples {
         let known = TARGETS.get_row(transaction, &sample.target)?;
-        let (mut target, registration) = match known.and_then(|target| {
-            registrations.get(&target.server).map(|&registration| (target, registration))
-        }) {
+        let (mut target, registration) = match known
+            .and_then(|target| registrations.get(&target.server).map(|&registration| (target, registration)))
+        {
             Some(found) => found,
             None => {
                 let TargetMembership { target, server } = TargetMembership::load(transaction, sample.target)?;

@@ -62,7 +62,9 @@ pub async fn supervise_targets(controller: Arc<Controller>) {
         let jobs = list_jobs(&controller, &schedule).await;
         for (target, job) in log_failure("list target jobs", jobs).unwrap_or_default() {
             if schedule.lock().running_jobs.insert((target, job)) {
-                controller.spawn_task(|controller| run_job(controller, schedule.clone(), page_permits.clone(), target, job));
+                controller.spawn_task(|controller| {
+                    run_job(controller, schedule.clone(), page_permits.clone(), target, job)
+                });
             }
         }
         _ = controller.runtime.run_with_timeout(SUPERVISION_INTERVAL, topology_change).await;
@@ -70,7 +72,10 @@ pub async fn supervise_targets(controller: Arc<Controller>) {
 }
 
 /// Seeks once for each target in the result, and never for another.
-fn list_targets_with_retirements(view: &dyn View, counters: &Counters) -> Result<BTreeSet<TargetId>, StoreError> {
+fn list_targets_with_retirements(
+    view: &dyn View,
+    counters: &Counters,
+) -> Result<BTreeSet<TargetId>, StoreError> {
     let mut targets = BTreeSet::new();
     let mut after = None;
     while counters.retired_replica_count > 0
@@ -125,7 +130,8 @@ async fn list_jobs(
             let cluster = reader.cluster.read();
             let (mut jobs, mut evacuation_counts) = (Vec::new(), Vec::new());
             for (&id, target) in &cluster.targets {
-                let evacuation_count = replica_counts.get(&id).copied().filter(|_| is_evacuated(&cluster, id));
+                let evacuation_count =
+                    replica_counts.get(&id).copied().filter(|_| is_evacuated(&cluster, id));
                 evacuation_counts.push((id, evacuation_count));
                 let needs_evacuation =
                     needs_evacuation(&cluster, &counters, id) && evacuation_count > Some(0);
@@ -158,7 +164,13 @@ async fn list_jobs(
         .await
 }
 
-async fn run_job(controller: Arc<Controller>, schedule: Arc<Mutex<Schedule>>, page_permits: Arc<Semaphore>, target: TargetId, job: Job) {
+async fn run_job(
+    controller: Arc<Controller>,
+    schedule: Arc<Mutex<Schedule>>,
+    page_permits: Arc<Semaphore>,
+    target: TargetId,
+    job: Job,
+) {
     let start_time = controller.runtime.get_boot_time();
     let registration = controller.cluster.read().get_registration(target);
     let result = match job {
@@ -281,7 +293,11 @@ async fn delete_retired_replicas(
 }
 
 /// The command checks each candidate again, so a stale view cannot delete a replica.
-async fn collect_orphans(controller: &Arc<Controller>, page_permits: &Semaphore, target: TargetId) -> Result<(), MetadataError> {
+async fn collect_orphans(
+    controller: &Arc<Controller>,
+    page_permits: &Semaphore,
+    target: TargetId,
+) -> Result<(), MetadataError> {
     // The next collection checks later replicas, so that this one ends however fast they are created.
     let (mut after, last_replica) = (None, controller.read_state(|_, counters| Ok(counters.last_replica))?);
     while after < Some(last_replica) {
@@ -300,7 +316,11 @@ async fn collect_orphans(controller: &Arc<Controller>, page_permits: &Semaphore,
             .read_state_in_background(move |view, _| {
                 let last_retained = LAST_RETAINED_REPLICA.get_row(view, &())?;
                 let keys = page.iter().map(|stored| (stored.identity.file, stored.replica));
-                list_unreferenced_replicas(view, target, keys.filter(|key| Some(key.1) > last_retained).collect())
+                list_unreferenced_replicas(
+                    view,
+                    target,
+                    keys.filter(|key| Some(key.1) > last_retained).collect(),
+                )
             })
             .await?;
         // A new leader checks every replica of the cluster, so all targets together get a fifth of one core.

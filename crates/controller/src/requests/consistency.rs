@@ -158,7 +158,10 @@ impl Controller {
             for (file, record) in FILES.scan_rows(view, &(), after.as_ref(), PAGE_SIZE)? {
                 page.primaries.extend(list_referring_objects(record).map(|object| {
                     let primary = object.get_primary();
-                    (primary.target, CheckCursor::Fragments { after: Some((file, primary.id)), offset: Some(0) })
+                    (
+                        primary.target,
+                        CheckCursor::Fragments { after: Some((file, primary.id)), offset: Some(0) },
+                    )
                 }));
                 page.next = Some(file);
                 if page.primaries.len() >= MAX_PRIMARY_COUNT {
@@ -339,7 +342,8 @@ impl Controller {
         self.confirm_leadership().await?;
         let unknown = self.read_state_in_background(move |view, _| {
             let keys = page.iter().map(|stored| (stored.identity.file, stored.replica));
-            let (unreferenced, mut unknown) = (list_unreferenced_replicas(view, target, keys.collect())?, Vec::new());
+            let (unreferenced, mut unknown) =
+                (list_unreferenced_replicas(view, target, keys.collect())?, Vec::new());
             for stored in page {
                 let (file, object, replica) = (stored.identity.file, stored.identity.object, stored.replica);
                 if unreferenced.binary_search(&(file, replica)).is_ok()

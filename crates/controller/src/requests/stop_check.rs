@@ -53,12 +53,16 @@ impl Controller {
         let (files, next) = page.await?;
         let checks = files.chunks(STOP_CHECK_BATCH_SIZE).map(|files| {
             let (controller, shared, files) = (self.clone(), shared.clone(), files.to_vec());
-            self.read_state_in_background(move |view, _| controller.find_stop_blockers(view, &files, &shared.0, &shared.1))
+            self.read_state_in_background(move |view, _| {
+                controller.find_stop_blockers(view, &files, &shared.0, &shared.1)
+            })
         });
         let mut blockers = try_join_all(checks).await?.concat();
         if next.is_none() {
             let cluster = self.get_confirmed_cluster();
-            if !are_witnesses_sufficient(&cluster, |id, server| server.is_up && !request.servers.contains(&id)) {
+            if !are_witnesses_sufficient(&cluster, |id, server| {
+                server.is_up && !request.servers.contains(&id)
+            }) {
                 blockers.push((FileId::ROOT, StopBlocker::TooFewWitnesses));
             } else if blocks_new_objects(&cluster, &shared.0, self.options.min_copies) {
                 blockers.push((FileId::ROOT, StopBlocker::TooFewDomainsForNewObjects));
@@ -74,12 +78,14 @@ impl Controller {
         stopped: &BTreeSet<TargetId>,
         damage: &KnownDamage,
     ) -> Result<Vec<(FileId, StopBlocker)>, StoreError> {
-        let (cluster, mut spare_pools, mut blockers) = (self.get_confirmed_cluster(), BTreeMap::new(), Vec::new());
+        let (cluster, mut spare_pools, mut blockers) =
+            (self.get_confirmed_cluster(), BTreeMap::new(), Vec::new());
         for &file in files {
             let Some(record) = FILES.get_row(view, &file)? else { continue };
             let min_copies = record.get_min_copy_count(self.options.min_copies);
             let seal_end = record.load_seal_end(view, file)?;
-            let blocker = find_stop_blocker(&cluster, &record, seal_end, stopped, damage, &mut spare_pools, min_copies);
+            let blocker =
+                find_stop_blocker(&cluster, &record, seal_end, stopped, damage, &mut spare_pools, min_copies);
             blockers.extend(blocker.map(|blocker| (file, blocker)));
         }
         Ok(blockers)
@@ -213,8 +219,9 @@ impl SpareTargets {
             let best = best_targets.entry(cluster.get_domain(target)).or_insert(ranked);
             *best = ranked.max(*best);
         }
-        let in_pool =
-            stopped.iter().filter(|&&target| pool.is_none() || *pool == cluster.get_server(target).record.pool);
+        let in_pool = stopped
+            .iter()
+            .filter(|&&target| pool.is_none() || *pool == cluster.get_server(target).record.pool);
         let stopped_bytes =
             in_pool.map(|&target| cluster.get_space(target).usage.stored_bytes).fold(0, u64::saturating_add);
         let best_targets = best_targets.into_values().map(|(_, target)| target).collect();

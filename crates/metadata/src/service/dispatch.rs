@@ -79,10 +79,16 @@ impl Leader {
                 self.renew_leases(request).await.map(encode_response::<RenewLeases>)
             }
             MetadataRequest::Namespace(request) => Box::pin(self.answer_namespace_request(request)).await,
-            MetadataRequest::Session(request) => Box::pin(self.answer_session_request(credential_name, request)).await,
+            MetadataRequest::Session(request) => {
+                Box::pin(self.answer_session_request(credential_name, request)).await
+            }
             MetadataRequest::Layout(request) => Box::pin(self.answer_layout_request(request)).await,
-            MetadataRequest::Server(request) => Box::pin(self.answer_server_request(credential_name, request)).await,
-            MetadataRequest::Administration(request) => Box::pin(self.answer_administration_request(request)).await,
+            MetadataRequest::Server(request) => {
+                Box::pin(self.answer_server_request(credential_name, request)).await
+            }
+            MetadataRequest::Administration(request) => {
+                Box::pin(self.answer_administration_request(request)).await
+            }
             MetadataRequest::Lease(LeaseRequest::LeaseFiles(request)) => {
                 Box::pin(self.lease_files_with_size(request)).await.map(encode_response::<LeaseFiles>)
             }

@@ -83,7 +83,9 @@ impl SessionTable {
                 .get(&id)
                 .is_some_and(|session| session.is_mount && session.locked_files.contains_key(&file));
         if is_granted {
-            self.page_leases.update_file(file, |state| state.set_lease(id, state.leases.get(&id).copied().or(Some(generation))));
+            self.page_leases.update_file(file, |state| {
+                state.set_lease(id, state.leases.get(&id).copied().or(Some(generation)))
+            });
         }
         is_granted
     }

@@ -17,7 +17,8 @@ use stripefs_client::Administration;
 use stripefs_layout::{ReplicaId, TargetId};
 use stripefs_node::monitoring::servers::is_server_needed;
 use stripefs_protocol::metadata::{
-    CheckCursor, CheckTarget, Inconsistency, InconsistencyKind, ListReferringPrimaries, ReplicaOwner, ServerStatus,
+    CheckCursor, CheckTarget, Inconsistency, InconsistencyKind, ListReferringPrimaries, ReplicaOwner,
+    ServerStatus,
 };
 use stripefs_terminal::output::{ProgressUnit, create_progress_bar, escape_text, print_json, print_line};
 
@@ -184,8 +185,8 @@ impl Check<'_> {
 
     async fn check_targets(&self, targets: &[(&ServerStatus, TargetId)]) -> Result<()> {
         // The pass over all files would cost more than it saves for a few servers.
-        let shares_pass =
-            self.arguments.servers.is_empty() && self.administration.fetch_cluster_version().await?.is_current();
+        let shares_pass = self.arguments.servers.is_empty()
+            && self.administration.fetch_cluster_version().await?.is_current();
         let check_target = async |&(server, target): &(_, TargetId)| {
             let is_end = |next| shares_pass && matches!(next, CheckCursor::Fragments { .. });
             let has_fragments = self.check_pages((server, target), CheckCursor::START, is_end).await?;
@@ -196,7 +197,8 @@ impl Check<'_> {
         if !remaining.is_empty() {
             self.check_fragments(&remaining).await?;
         }
-        let (totals, unchecked_count) = (&mut *self.totals.borrow_mut(), self.unchecked_targets.borrow().len());
+        let (totals, unchecked_count) =
+            (&mut *self.totals.borrow_mut(), self.unchecked_targets.borrow().len());
         totals.unchecked_target_count = unchecked_count as u64;
         totals.checked_target_count = (targets.len() - unchecked_count) as u64;
         Ok(())
@@ -259,7 +261,9 @@ impl FsckArguments {
             incomplete_shards: RefCell::default(),
             unchecked_targets: RefCell::default(),
         };
-        check.check_targets(&Vec::from_iter(list_targets().map(|(server, target)| (server, target.id)))).await?;
+        check
+            .check_targets(&Vec::from_iter(list_targets().map(|(server, target)| (server, target.id))))
+            .await?;
         check.progress.finish_and_clear();
         let totals = check.totals.into_inner();
         self.print_totals(&totals)?;

@@ -9,7 +9,9 @@ use stripefs_client::{Placement, StripingChange};
 use stripefs_engine::{Change, FragmentWriter, ShardChange, Store};
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{FragmentKey, ShardRoute};
-use stripefs_protocol::metadata::{CheckCursor, CheckTarget, InconsistencyKind, ListReferringPrimaries, ReplicaOwner};
+use stripefs_protocol::metadata::{
+    CheckCursor, CheckTarget, InconsistencyKind, ListReferringPrimaries, ReplicaOwner,
+};
 use stripefs_protocol::storage::{Operation, StorageRequest};
 use stripefs_protocol::verification::{
     CodewordDefect, SharedCodewordSearch, VerificationDepth, VerifyCodewords,
@@ -200,7 +202,8 @@ async fn the_pass_over_all_files_leads_fsck_to_a_missing_fragment() {
     let page = administration.call(ListReferringPrimaries { after: None }).await.unwrap();
     let mut findings = Vec::new();
     for (target, cursor) in page.primaries {
-        let checked = administration.call(CheckTarget { target, cursor, repairs: false }).await.unwrap().unwrap();
+        let checked =
+            administration.call(CheckTarget { target, cursor, repairs: false }).await.unwrap().unwrap();
         findings.extend(checked.inconsistencies.iter().map(|finding| (finding.kind, finding.owner)));
     }
     assert_eq!(findings, [(InconsistencyKind::Incomplete, ReplicaOwner::Shard(Some(fragment.0.shard)))]);
