@@ -77,6 +77,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One account of space](space-account.md)
 - [Pending frees are counted in bytes](pending-frees.md)
 - [Quotas, ACLs and `find`](quotas.md)
+- [The trash](trash.md)
 - [Archive, release and restore](archive.md)
 - [Import](import.md)
 - [Tier requests follow the tier's rate](tier-rate.md)

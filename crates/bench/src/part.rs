@@ -9,7 +9,10 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stripefs_client::{Client, ClientOptions, File, FileId, OpenOptions, StripeCount, Striping, WaitPolicy};
+use stripefs_client::{
+    Client, ClientOptions, File, FileId, OpenOptions, StripeCount, Striping, TrashQuery, WaitPolicy,
+};
+use stripefs_protocol::metadata::MAX_TRASH_BATCH_SIZE;
 
 use super::node_usage::{NodeReports, fetch_node_reports, summarize_usage};
 use super::rendezvous::Rendezvous;
@@ -203,13 +206,25 @@ impl Part {
         self.report.figures.push((name.into(), value));
     }
 
-    /// Removes the scenario's directory, which has no subdirectories.
+    /// Removes the scenario's directory, which has no subdirectories, and deletes its files from the trash.
     pub async fn remove_directory(&self) -> Result<()> {
         let (user, file_system) = (stripefs_client::get_current_user(), self.client.get_file_system());
         let directory = file_system.get_attributes(&self.directory).await?.file;
         let entries = file_system.list_directory(&self.directory).await?;
         let removals = entries.iter().map(|entry| self.client.unlink_file(&user, directory, &entry.name.0));
         stream::iter(removals).buffer_unordered(8 * FILE_CONCURRENCY).try_collect::<()>().await?;
-        Ok(file_system.remove_entry(&self.directory).await?)
+        file_system.remove_entry(&self.directory).await?;
+        let mut query = TrashQuery { removed_directory: Some(directory), ..TrashQuery::default() };
+        // Otherwise they would evict the user's other files. A cluster may have no trash.
+        while let Ok(page) = self.client.list_trash(&user, directory, query).await {
+            for batch in page.entries.chunks(MAX_TRASH_BATCH_SIZE) {
+                self.client.discard_trash(&user, batch.iter().map(|entry| entry.file).collect()).await?;
+            }
+            query.after = page.next;
+            if page.next.is_none() {
+                break;
+            }
+        }
+        Ok(())
     }
 }

@@ -11,3 +11,4 @@ pub mod path_list;
 pub mod progress;
 pub mod redundancy;
 pub mod server_list;
+mod trash;

@@ -71,11 +71,15 @@ impl FailureCounter {
         Self { failure_count: 0, roots: Some(roots.iter().map(Location::get_argument).collect()) }
     }
 
-    fn is_ignored(&self, location: &Location, error: &anyhow::Error) -> bool {
+    pub fn is_missing_file(error: &anyhow::Error) -> bool {
         let library_errno = error.downcast_ref().map(stripefs_client::Error::get_errno);
         let errno = library_errno.or_else(|| error.downcast_ref().and_then(io::Error::raw_os_error));
         let kind = errno.map(|errno| io::Error::from_raw_os_error(errno).kind());
         matches!(kind, Some(io::ErrorKind::NotFound | io::ErrorKind::StaleNetworkFileHandle))
+    }
+
+    fn is_ignored(&self, location: &Location, error: &anyhow::Error) -> bool {
+        Self::is_missing_file(error)
             && self.roots.as_ref().is_some_and(|roots| !roots.contains(&location.get_argument()))
     }
 
@@ -83,6 +87,10 @@ impl FailureCounter {
     pub fn record_result(&mut self, location: &Location, result: Result<()>) -> Result<()> {
         match result.with_context(|| location.format_argument()) {
             Err(error) if self.is_ignored(location, &error) => Ok(()),
+            Err(error) if error.is::<crate::failure::AlreadyReported>() => {
+                self.failure_count += 1;
+                Ok(())
+            }
             Err(error) if !error.is::<OutputClosed>() && !error.is::<Interrupted>() => {
                 print_diagnostic(format_args!("stripefs: {error:#}"));
                 self.failure_count += 1;
@@ -107,7 +115,7 @@ pub struct FileAccess {
 }
 
 /// Runs a call on a mount, without holding up the other paths.
-async fn run_on_path<T: Send + 'static, E: Into<anyhow::Error> + Send + 'static>(
+pub(crate) async fn run_on_path<T: Send + 'static, E: Into<anyhow::Error> + Send + 'static>(
     path: &Path,
     call: impl FnOnce(&Path) -> Result<T, E> + Send + 'static,
 ) -> Result<T> {
@@ -173,7 +181,7 @@ impl FileAccess {
         client.resolve_path(&get_current_user(), path).await
     }
 
-    async fn resolve_path(&self, path: &Path) -> Result<FileId> {
+    pub(crate) async fn resolve_path(&self, path: &Path) -> Result<FileId> {
         Ok(self.resolve_with_client(self.get_client().await?, path).await?)
     }
 

@@ -58,6 +58,7 @@ mod server;
 mod session;
 mod set_attributes;
 mod slow_calls;
+mod trash;
 mod write_clock;
 
 pub use activity::Account;
@@ -90,7 +91,8 @@ pub use stripefs_protocol::metadata::{
     Activity, ArchiveAction, ArchiveState, AttributeChanges, Attributes, Capacity, ClientDescription,
     ClusterStatus, CreationMode, DirectoryEntry, DirectoryPage, ExtendedAttributeChange, FileError,
     FileFilter, FileKind, FileLock, FindFiles, FoundEntry, LockFamily, LockKind, MetadataError, Name,
-    NewFile, RenameMode, SearchCursor, StripingReport, SubtreeStatus, TimeChange, User,
+    NewFile, RenameMode, SearchCursor, StripingReport, SubtreeStatus, TimeChange, TrashEntry, TrashPage,
+    TrashQuery, User,
 };
 #[doc(hidden)]
 pub use stripefs_protocol::page_lease::PageLeaseLevel;

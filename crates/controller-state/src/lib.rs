@@ -30,5 +30,6 @@ pub use command::pause::pause_migrations;
 pub use command::revocation::list_revoked_names;
 pub use command::{FIRST_COMMAND_TAG, apply_command};
 pub use error::UpdateError;
+pub use migration::abort::cancel_file_migrations;
 pub use migration::queue::start_migration;
 pub use version::get_cluster_version;

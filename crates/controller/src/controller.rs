@@ -77,6 +77,7 @@ pub struct Controller {
     pub(crate) file_reservations: Mutex<BTreeMap<FileId, Reservations>>,
     /// The same for `ClusterMap::busy_targets`.
     pub(crate) file_busy_targets: Mutex<BTreeMap<FileId, BTreeSet<TargetId>>>,
+    pub(crate) trash: crate::requests::trash::TrashDemands,
     pub(crate) slots: TargetSlots,
     pub(crate) pacer: Pacer,
     pub(crate) conditions: ConditionTable,
@@ -143,6 +144,7 @@ impl Controller {
             mailboxes: Mutex::default(),
             append_completions: Mutex::default(),
             unlinked_files: Mutex::default(),
+            trash: Default::default(),
             file_reservations: Mutex::default(),
             file_busy_targets: Mutex::default(),
             slots: TargetSlots::new(options.target_slot_count),

@@ -12,6 +12,9 @@
 //! | `system.stripefs.quota.N` | page `N` of a [`QuotaReport`] | |
 //! | `system.stripefs.job.ID` | the [`JobReport`] of the caller's part of a Slurm job, without pages | |
 //! | `system.stripefs.find.HEX` | the [`FoundEntry`] list for the filter and cursor that `HEX` encodes, without pages | |
+//! | `system.stripefs.trash.HEX` | the [`TrashPage`] for the query that `HEX` encodes, without pages | |
+//! | `system.stripefs.undelete.0` | | the files to recover in this directory, with their names |
+//! | `system.stripefs.discard.0` | | the files to delete from the trash |
 //!
 //! Each value is a format version byte and then postcard data. A report can exceed the kernel's limit of
 //! 64 KiB, so it is read in pages that each carry the length and the checksum of the whole.
@@ -27,7 +30,8 @@ use stripefs_client::{Bytes, FileId, Striping, StripingReport};
 use stripefs_layout::StripingError;
 use stripefs_protocol::compute_checksum;
 use stripefs_protocol::metadata::{
-    ArchiveState, FileFilter, FoundEntry, JobReport, MAX_NAME_LENGTH, QuotaReport, SearchCursor,
+    ArchiveState, FileFilter, FoundEntry, JobReport, MAX_NAME_LENGTH, Name, QuotaReport, SearchCursor,
+    TrashPage, TrashQuery,
 };
 
 /// Changes with the encoding of any type in a value.
@@ -39,6 +43,9 @@ const REFUSAL_PREFIX: &str = "system.stripefs.refusal.";
 const QUOTA_PREFIX: &str = "system.stripefs.quota.";
 const JOB_PREFIX: &str = "system.stripefs.job.";
 const FIND_PREFIX: &str = "system.stripefs.find.";
+const TRASH_PREFIX: &str = "system.stripefs.trash.";
+const UNDELETE_PREFIX: &str = "system.stripefs.undelete.";
+const DISCARD_PREFIX: &str = "system.stripefs.discard.";
 /// The mount answers these two without any server. The first has [`crate::MountOptions::format_fixed_options`] as text.
 pub(crate) const OPTIONS_ATTRIBUTE: &[u8] = b"system.stripefs.options";
 /// It is empty, and its request waits for the deferred pages.
@@ -66,6 +73,8 @@ pub enum ControlError {
     UnknownFormat(PathBuf),
     #[error("the layout of {0:?} changed during each of {MAX_READ_ATTEMPT_COUNT} attempts to read it")]
     Unstable(PathBuf),
+    #[error("the mount runs an earlier release, which lacks this feature; upgrade it, or use stripefs:/PATH")]
+    OutdatedMount,
     #[error(transparent)]
     Striping(#[from] StripingError),
     #[error("the cluster refuses the striping: {0}")]
@@ -147,17 +156,48 @@ pub fn find_files(
     filter: &FileFilter,
     cursor: Option<SearchCursor>,
 ) -> Result<Vec<FoundEntry>, ControlError> {
-    let build_name = |cursor| {
-        let query = encode_value(&(filter, cursor)).ok()?;
-        let name =
-            FIND_PREFIX.to_owned() + &String::from_iter(query.iter().map(|byte| format!("{byte:02x}")));
-        (name.len() <= MAX_NAME_LENGTH).then_some(name)
-    };
+    let build_name = |cursor| encode_query(FIND_PREFIX, &(filter, cursor));
     // A search must not fail after its first page.
     let longest_cursor = SearchCursor { directory: FileId(u64::MAX), after: u64::MAX, last: u64::MAX };
     let name =
         build_name(Some(longest_cursor)).and(build_name(cursor)).ok_or(ControlError::FilterTooLarge)?;
     decode_value(&read_attribute(path, &name)?).ok_or_else(|| ControlError::UnknownFormat(path.into()))
+}
+
+/// Returns one page of the trash of the directory `path`.
+pub fn list_trash(path: &Path, query: TrashQuery) -> Result<TrashPage, ControlError> {
+    let to_format_error = || ControlError::UnknownFormat(path.into());
+    let name = encode_query(TRASH_PREFIX, &query).ok_or_else(to_format_error)?;
+    decode_value(&read_new_attribute(path, &name)?).ok_or_else(to_format_error)
+}
+
+/// Gives each file of the trash of the directory `path` the name beside it, or else changes nothing.
+pub fn undelete_files(path: &Path, entries: &[(FileId, Name)]) -> Result<(), ControlError> {
+    write_value(path, UNDELETE_PREFIX, &entries)
+}
+
+/// Deletes those of `files` from the trash that the caller owns. `path` selects the mount.
+pub fn discard_trash(path: &Path, files: &[FileId]) -> Result<(), ControlError> {
+    write_value(path, DISCARD_PREFIX, &files)
+}
+
+/// Returns the name of the attribute that answers `query`, unless it would be too long.
+fn encode_query(prefix: &str, query: &impl Serialize) -> Option<String> {
+    let digits = String::from_iter(encode_value(query).ok()?.iter().map(|byte| format!("{byte:02x}")));
+    Some(format!("{prefix}{digits}")).filter(|name| name.len() <= MAX_NAME_LENGTH)
+}
+
+fn decode_query<T: DeserializeOwned>(digits: &str) -> Option<T> {
+    let parse_byte = |index| u8::from_str_radix(digits.get(index..index + 2)?, 16).ok();
+    decode_value(&(0..digits.len()).step_by(2).map(parse_byte).collect::<Option<Vec<_>>>()?)
+}
+
+/// Reads an attribute that the mounts of the previous release lack.
+fn read_new_attribute(path: &Path, name: &str) -> Result<Vec<u8>, ControlError> {
+    read_attribute(path, name).map_err(|error| match error {
+        ControlError::NotStripefs(path) if get_file_identity(&path).is_ok() => ControlError::OutdatedMount,
+        error => error,
+    })
 }
 
 fn write_value(path: &Path, prefix: &str, value: &impl Serialize) -> Result<(), ControlError> {
@@ -225,6 +265,9 @@ pub(crate) enum VirtualAttribute {
     Quota { page_index: usize },
     Job(u32),
     Find { filter: FileFilter, cursor: Option<SearchCursor> },
+    Trash(TrashQuery),
+    Undelete,
+    Discard,
 }
 
 impl VirtualAttribute {
@@ -238,13 +281,13 @@ impl VirtualAttribute {
             .or_else(|| parse_index(REFUSAL_PREFIX).map(|page_index| Self::Refusal { page_index }))
             .or_else(|| parse_index(QUOTA_PREFIX).map(|page_index| Self::Quota { page_index }))
             .or_else(|| name.strip_prefix(JOB_PREFIX)?.parse().ok().map(Self::Job))
-            .or_else(|| Self::parse_search(name.strip_prefix(FIND_PREFIX)?))
-    }
-
-    fn parse_search(digits: &str) -> Option<Self> {
-        let parse_byte = |index| u8::from_str_radix(digits.get(index..index + 2)?, 16).ok();
-        let query: Vec<_> = (0..digits.len()).step_by(2).map(parse_byte).collect::<Option<_>>()?;
-        decode_value(&query).map(|(filter, cursor)| Self::Find { filter, cursor })
+            .or_else(|| parse_index(UNDELETE_PREFIX).map(|_| Self::Undelete))
+            .or_else(|| parse_index(DISCARD_PREFIX).map(|_| Self::Discard))
+            .or_else(|| decode_query(name.strip_prefix(TRASH_PREFIX)?).map(Self::Trash))
+            .or_else(|| {
+                decode_query(name.strip_prefix(FIND_PREFIX)?)
+                    .map(|(filter, cursor)| Self::Find { filter, cursor })
+            })
     }
 }
 
@@ -259,15 +302,12 @@ pub(crate) fn encode_page(value: &impl Serialize, page_index: usize) -> Result<B
     encode_value(&page).map(Bytes::from).map_err(|_| Errno::EIO)
 }
 
-pub(crate) fn encode_entries(entries: &[FoundEntry]) -> Result<Bytes, Errno> {
-    encode_value(&entries).map(Bytes::from).map_err(|_| Errno::EIO)
+/// Encodes a reply that has no pages.
+pub(crate) fn encode_reply(reply: &impl Serialize) -> Result<Bytes, Errno> {
+    encode_value(reply).map(Bytes::from).map_err(|_| Errno::EIO)
 }
 
-pub(crate) fn decode_striping(value: &[u8]) -> Result<Option<Striping>, Errno> {
-    decode_value(value).ok_or(Errno::EINVAL)
-}
-
-pub(crate) fn decode_bandwidth_limit(value: &[u8]) -> Result<Option<u64>, Errno> {
+pub(crate) fn decode_argument<T: DeserializeOwned>(value: &[u8]) -> Result<T, Errno> {
     decode_value(value).ok_or(Errno::EINVAL)
 }
 
@@ -300,6 +340,8 @@ mod tests {
             .add_root::<Vec<FoundEntry>>("search result")
             .add_root::<QuotaReport>("quotas")
             .add_root::<JobReport>("job")
+            .add_root::<TrashQuery>("trash query")
+            .add_root::<TrashPage>("trash page")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/control.schema"));
     }
 
@@ -307,8 +349,8 @@ mod tests {
     fn unknown_format_version_is_refused() {
         let result = read_value::<FileIdentity>(Path::new("file"), |_| Ok(vec![FORMAT_VERSION + 1, 0, 0, 0]));
         assert!(matches!(result, Err(ControlError::UnknownFormat(_))));
-        assert_eq!(decode_striping(&[FORMAT_VERSION + 1, 0]), Err(Errno::EINVAL));
-        assert_eq!(decode_striping(&[FORMAT_VERSION, 0]), Ok(None));
+        assert_eq!(decode_argument::<Option<Striping>>(&[FORMAT_VERSION + 1, 0]), Err(Errno::EINVAL));
+        assert_eq!(decode_argument::<Option<Striping>>(&[FORMAT_VERSION, 0]), Ok(None));
     }
 
     #[test]

@@ -175,6 +175,7 @@ impl Administrator {
         run_as_owner(&directory, || fs::remove_dir_all(&directory))
             .flatten()
             .with_context(|| format!("cannot remove {directory:?}"))?;
+        self.run_successful_command(&["trash", "empty", "stripefs:/"])?;
         let release_and_find_leak = |status: &ClusterStatus| {
             // The open files of a killed mount would otherwise stay for a day. A running client must release its own.
             _ = self.block_on(self.requests.evict_retained_sessions(|client| !is_running_locally(client)));

@@ -5,7 +5,7 @@
 //! | `service` | Answers requests on the leader, and runs its background tasks |
 //! | `session` | The leader's memory: leases, layout locks and lock queues |
 //! | `state` | Commands, and the rows that they change on every replica |
-//! | `namespace` | The POSIX rules for those rows |
+//! | `namespace` | The POSIX rules for those rows, and the trash |
 //! | `quota` | Usage, limits, and the allowances of writers |
 //! | `restore` | Builds a new cluster's state from a backup |
 
@@ -21,7 +21,7 @@ mod state;
 #[cfg(feature = "synthetic")]
 pub mod synthetic;
 
-pub use options::{BackupSchedule, LeaseDefect, MetadataOptions, RootDirectory};
+pub use options::{BackupSchedule, DEFAULT_TRASH_RETENTION, LeaseDefect, MetadataOptions, RootDirectory};
 pub use service::MetadataService;
 pub use state::MetadataStateMachine;
 pub use stripefs_controller::ControllerOptions;

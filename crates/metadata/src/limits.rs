@@ -93,6 +93,13 @@ fn check_namespace_request(request: &NamespaceRequest) -> Result {
             check_name(&request.old_name).and(check_name(&request.new_name))
         }
         NamespaceRequest::Create(request) => check_create(request),
+        NamespaceRequest::Undelete(Undelete { entries, .. }) => {
+            check_limit("entry count", entries.len(), MAX_TRASH_BATCH_SIZE)?;
+            entries.iter().try_for_each(|(_, name)| check_name(name))
+        }
+        NamespaceRequest::DiscardTrash(request) => {
+            check_limit("file count", request.files.len(), MAX_TRASH_BATCH_SIZE)
+        }
         NamespaceRequest::FindFiles(request) => {
             check_limit("server range count", request.filter.servers.len(), MAX_LIST_LENGTH)
         }

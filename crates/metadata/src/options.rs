@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use stripefs_controller::ControllerOptions;
 
+pub const DEFAULT_TRASH_RETENTION: std::time::Duration = std::time::Duration::from_secs(24 * 3600);
+
 #[derive(Clone, Debug, Default)]
 pub struct MetadataOptions {
     /// Maps user and group 0 to 65534 (`nobody`) in requests with a client credential. Administrators are
@@ -17,6 +19,8 @@ pub struct MetadataOptions {
     pub controller: ControllerOptions,
     /// `None` writes no backups to the archive tier.
     pub backup_schedule: Option<BackupSchedule>,
+    /// How long a removed file can be recovered. `None` is [`DEFAULT_TRASH_RETENTION`].
+    pub trash_retention: Option<std::time::Duration>,
     /// Has no effect without the feature `fault-injection`.
     pub lease_defect: Option<LeaseDefect>,
 }

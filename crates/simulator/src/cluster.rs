@@ -230,11 +230,17 @@ impl Cluster {
             controller: self.controller_options.clone(),
             lease_defect,
             starts_unfinalized: self.starts_unfinalized,
+            trash_retention: Some(self.get_trash_retention()),
             ..MetadataOptions::default()
         };
         let transport = self.network.create_transport(host, &process);
         let service = MetadataService::start(process.get_runtime(), transport, store, options);
         self.network.start_listener(host, &process, service);
+    }
+
+    /// Short, so that files expire during the faults, and so that the final checks find every leak.
+    pub fn get_trash_retention(&self) -> Duration {
+        self.controller_options.repair_grace_period
     }
 
     pub fn start_storage(self: &Arc<Self>, index: usize) {

@@ -48,6 +48,8 @@ pub enum Violation {
     WrongRestore(String),
     #[error("an imported file is wrong: {0}")]
     WrongImport(String),
+    #[error("the trash is wrong: {0}")]
+    WrongTrash(String),
     #[error("unexpected error: {0}")]
     UnexpectedError(String),
     #[error("a single fault stalled a call for over 5 s: {0}")]

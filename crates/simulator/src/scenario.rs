@@ -26,6 +26,7 @@ use crate::report::Recorder;
 use crate::space::{FillRound, limit_capacities};
 use crate::workload::eviction::LockedCounter;
 use crate::workload::namespace::TestDirectory;
+use crate::workload::trash::RecoverableFile;
 use crate::workload::{CallKind, READ_WRITE_MASK, ROOT_USER, Workload};
 use crate::{Options, Violation};
 
@@ -165,6 +166,11 @@ impl Scenario {
             None
         };
         workload.counter.lock().clone_from(&counter);
+        let recoverable_files = if cluster.is_finalized() {
+            self.require_success("a create", RecoverableFile::create_files(&self.client)).await?
+        } else {
+            Vec::new()
+        };
         (0..cluster.client_count).for_each(|index| workload.start_client(index));
 
         let injector = FaultInjector::new(workload, &self.client, self.options.fault);
@@ -182,6 +188,9 @@ impl Scenario {
             .get()
             .expect("the directory was created at the start")
             .run_writer(workload, &self.client);
+        let undeletes =
+            try_join_all(recoverable_files.iter().map(|file| file.run_cycles(workload, &self.client)));
+        let changes = futures::future::try_join(changes, undeletes);
         let evictions = async {
             let Some(counter) = counter else { return Ok(()) };
             let result = counter

@@ -30,6 +30,7 @@ stale_server, peer_server = (names[replica["server"]] for replica in replicas)
 cluster.stop_node(stale_server, signal.SIGKILL)
 assert write_file(path, b"new") == "ok"
 os.unlink(path)
+cluster.run_command("trash", "empty", "stripefs:/")  # The previous release has no trash.
 assert wait_until(is_only_stale_replica_left, 90)
 
 for name in sorted(cluster.processes):

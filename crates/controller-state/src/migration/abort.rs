@@ -1,15 +1,15 @@
 //! Ends a migration before its swap, and leaves the old layout.
 
 use stripefs_consensus::{StoreError, Transaction};
-use stripefs_layout::{MigrationId, Timestamp};
-use stripefs_protocol::metadata::{MetadataError, MigrationPhase};
+use stripefs_layout::{FileId, MigrationId, Timestamp};
+use stripefs_protocol::metadata::{DELETED_FILE_REASON, MetadataError, MigrationPhase};
 
 use super::mirror::leave_mirror;
 use super::{end_migration, get_unswapped_migration};
 use crate::UpdateError;
 use crate::command::object::retire_standbys;
 use crate::error::check_condition;
-use crate::record::tables::MIGRATIONS;
+use crate::record::tables::{FILES, MIGRATIONS};
 use crate::record::{FileUpdate, Role};
 
 pub(super) fn abort_migration(
@@ -45,13 +45,38 @@ pub fn cancel_migration(
     id: MigrationId,
     now: Timestamp,
 ) -> Result<(), UpdateError> {
+    cancel_with_reason(transaction, id, "cancelled by an administrator", now)
+}
+
+/// Cancels the migrations of a file that enters the trash. Those that cannot be cancelled any more run to their end.
+pub fn cancel_file_migrations(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+    now: Timestamp,
+) -> Result<(), StoreError> {
+    let Some(record) = FILES.get_row(transaction, &file)? else { return Ok(()) };
+    for id in record.queued_migrations.into_iter().chain(record.migration.map(|migration| migration.id)) {
+        if let Err(UpdateError::Store(error)) = cancel_with_reason(transaction, id, DELETED_FILE_REASON, now)
+        {
+            return Err(error);
+        }
+    }
+    Ok(())
+}
+
+fn cancel_with_reason(
+    transaction: &mut dyn Transaction,
+    id: MigrationId,
+    reason: &str,
+    now: Timestamp,
+) -> Result<(), UpdateError> {
     let report = MIGRATIONS.get_row(transaction, &id)?.ok_or(MetadataError::UnknownMigration(id))?;
     if !matches!(report.phase, MigrationPhase::Queued | MigrationPhase::Copying | MigrationPhase::Mirroring) {
         return Ok(());
     }
     let mut update = FileUpdate::load(transaction, report.file)?;
     update.record.revision += 1;
-    abort_migration(&mut update, id, "cancelled by an administrator".into(), now)?;
+    abort_migration(&mut update, id, reason.into(), now)?;
     retire_standbys(&mut update)?;
     update.store_record()
 }

@@ -338,7 +338,7 @@ fn is_out_of_space(step: &Step, object: &ObjectRecord, tracker: &ObjectTracker) 
             FailureKind::Full if step.record.list_groups(false).next().is_some() => false,
             FailureKind::Full => {
                 cluster.get_space(member.target).get_copy_limit() == 0
-                    && !cluster.expects_release(member.target)
+                    && !cluster.has_pending_release(member.target)
             }
             // The primary leaves a full pool only after the backup's replacement is complete.
             FailureKind::BudgetExhausted => {

@@ -116,6 +116,12 @@ impl Reconciler {
             let plan =
                 plan_moves(cluster, record, &intent, &self.space.sizes, self.get_placement_seed(), &[]);
             report_drain_blocker(step, &plan.blocked_targets, blocker.as_deref().unwrap_or(NO_DESTINATION));
+            if !plan.blocked_targets.is_empty() {
+                step.actions.push(Action::ReportUnmovableFile);
+                step.actions.extend(
+                    plan.awaits_space.then(|| Action::RequestTrashSpace(record.get_placement().pool)),
+                );
+            }
             if plan.has_moves() {
                 self.admit_migration(step, None, &intent, plan);
                 return None;

@@ -365,6 +365,7 @@ impl Reconciler {
         if self.objects.values().any(|tracker| tracker.awaits_slots) {
             return;
         }
+        self.request_trash_space(step);
         if step.changes.len() == observation_count
             && !self.plan_recount(step)
             && !self.plan_restore(step)

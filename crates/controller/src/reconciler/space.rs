@@ -17,9 +17,10 @@ use stripefs_layout::{BootTime, FileId, ReplicaId, TargetId};
 use stripefs_planning::cluster::{ClusterMap, HeadroomUse, SpaceDefect, TICK_INTERVAL, USAGE_DELAY_TICKS};
 use stripefs_planning::object_sizes::ObjectSizes;
 use stripefs_planning::space::Reservations;
-use stripefs_protocol::metadata::FileError;
+use stripefs_protocol::metadata::{FileError, WaitReason};
 
 use super::failure_reports::FailureKind;
+use super::step::Action;
 use super::{Mailbox, Reconciler, Step};
 use crate::Controller;
 use crate::conditions::Condition;
@@ -254,6 +255,19 @@ impl Reconciler {
             }
         }
         (reservations, admission)
+    }
+
+    /// Makes the trash yield to work that waits for space.
+    pub(super) fn request_trash_space(&self, step: &mut Step) {
+        if !step.cluster.trash_bytes.is_empty()
+            && self.status.wait_reasons.values().any(|reason| matches!(reason, WaitReason::NoSpace))
+        {
+            let requested =
+                step.first_queued_migration.as_ref().and_then(|(_, intent)| intent.get_placement());
+            let pool = requested
+                .map_or_else(|| step.record.get_placement().pool, |placement| placement.pool.clone());
+            step.actions.push(Action::RequestTrashSpace(pool));
+        }
     }
 
     /// Returns whether the fill of a restore may run. A read needs no space, so it is served either way.

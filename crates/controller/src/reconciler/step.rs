@@ -39,6 +39,9 @@ pub(super) enum Action {
     },
     ReportCondition(Condition, String),
     NotifyMigrationEnd,
+    /// A copy lacks space in this pool, or with `None` in any.
+    RequestTrashSpace(Option<String>),
+    ReportUnmovableFile,
 }
 
 /// One look at the file, and what is decided from it. The fields from `changes` on are outputs.

@@ -280,6 +280,8 @@ impl ReconcilerTask {
                 Action::ReportCondition(condition, reason) => {
                     self.controller.conditions.report_condition(condition, reason, now)
                 }
+                Action::RequestTrashSpace(pool) => self.controller.request_trash_space(pool.as_ref()),
+                Action::ReportUnmovableFile => self.controller.report_unmovable_file(self.reconciler.file),
                 Action::NotifyMigrationEnd => self.controller.migration_end.notify_waiters(),
             }
         }

@@ -24,20 +24,23 @@ const MAX_REQUESTED_MIGRATION_COUNT: usize = 100_000;
 const MIGRATION_WAIT: Duration = Duration::from_secs(1);
 
 impl Controller {
-    /// Leaves `file_count` zero.
+    /// Leaves `file_count` zero. The trash counts as free.
     pub fn get_capacity(&self) -> Result<Capacity, MetadataError> {
         let cluster = self.cluster.read();
         let mut capacity = Capacity::default();
         for (name, pool @ Pool { space, coding, .. }) in &cluster.pools {
-            let (available_bytes, headroom_bytes) =
-                (coding.convert_free_bytes(space.get_available_bytes()), space.headroom_bytes);
+            let (trash_bytes, headroom_bytes) = (cluster.get_trash_bytes(name), space.headroom_bytes);
+            let available_bytes = coding
+                .convert_free_bytes(space.get_available_bytes())
+                .saturating_add(coding.convert_capacity(trash_bytes));
             capacity.total_bytes =
                 capacity.total_bytes.saturating_add(pool.get_total_bytes().max(available_bytes));
             capacity.available_bytes = capacity.available_bytes.saturating_add(available_bytes);
             capacity.pools.push(PoolCapacity {
                 pool: name.clone(),
                 available_bytes,
-                inline_available_bytes: space.get_available_bytes() / u64::from(coding.get_copy_count()),
+                inline_available_bytes: space.get_available_bytes().saturating_add(trash_bytes)
+                    / u64::from(coding.get_copy_count()),
                 headroom_bytes,
                 geometry: coding.geometry,
                 copy_count: coding.get_copy_count(),

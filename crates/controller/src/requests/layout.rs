@@ -108,7 +108,14 @@ impl Controller {
         Box::pin(async move {
             let Ok(record) = self.load_file(file) else { return false };
             let pools = list_usable_pools(&self.cluster.read(), &record);
-            self.expects_space(file, &pools).await
+            // A file may enter or leave the trash during the estimate.
+            let had_trash = self.has_trash(&pools);
+            if self.expects_space(file, &pools).await {
+                return true;
+            }
+            let has_trash = self.has_trash(&pools);
+            self.request_trash_space(record.get_striping().placement.pool.as_ref());
+            had_trash || has_trash
         })
     }
 

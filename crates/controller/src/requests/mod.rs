@@ -13,5 +13,6 @@ mod status;
 mod stop_check;
 mod striping;
 mod totals;
+pub(crate) mod trash;
 mod truncated_files;
 pub(crate) mod unlinked_files;

@@ -36,6 +36,16 @@ impl Controller {
             .insert(file, UnlinkedFile { expected_close_time, ..UnlinkedFile::default() });
     }
 
+    /// Call after `file` has left the trash to be deleted. Nobody has it open.
+    pub fn notify_file_discarded(&self, file: FileId) {
+        self.unlinked_files.lock().insert(file, UnlinkedFile::default());
+    }
+
+    /// Call after `file` has entered the trash, or got a name again.
+    pub fn forget_unlinked_file(&self, file: FileId) {
+        self.unlinked_files.lock().remove(&file);
+    }
+
     /// Must precede the deletion of `files`, which removes their records.
     pub async fn prepare_deletions(self: &Arc<Self>, files: &[FileId]) {
         let measures_objects = self.cluster.read().pools.values().any(|pool| pool.space.is_nearly_full());
@@ -102,8 +112,13 @@ impl Controller {
         })
     }
 
-    async fn estimate_release(self: &Arc<Self>, file: FileId, measures_objects: bool) {
-        let Ok(mut record) = self.load_file(file) else { return };
+    /// Returns `None` if `file` is deleted.
+    pub(super) async fn estimate_release(
+        self: &Arc<Self>,
+        file: FileId,
+        measures_objects: bool,
+    ) -> Option<Reservations> {
+        let mut record = self.load_file(file).ok()?;
         let mut estimate_expiry = BootTime(u64::MAX);
         if !record.is_immutable() {
             if measures_objects && let Some(stored_bytes) = self.measure_stored_bytes(file).await {
@@ -113,9 +128,10 @@ impl Controller {
             }
             estimate_expiry = self.runtime.get_boot_time() + MEASUREMENT_LIFETIME;
         }
+        let release = ObjectSizes::default().compute_release(&record);
         if let Some(unlinked) = self.unlinked_files.lock().get_mut(&file) {
-            (unlinked.release, unlinked.estimate_expiry) =
-                (ObjectSizes::default().compute_release(&record), estimate_expiry);
+            (unlinked.release, unlinked.estimate_expiry) = (release.clone(), estimate_expiry);
         }
+        Some(release)
     }
 }

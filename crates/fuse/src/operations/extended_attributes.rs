@@ -79,8 +79,12 @@ impl FileSystem {
             }
             Some(VirtualAttribute::Find { filter, cursor }) => {
                 let request = FindFiles { user: user.clone(), root: file, cursor, filter };
-                control::encode_entries(&Box::pin(self.client.find_files(request)).await.map_err(to_errno)?)
+                control::encode_reply(&Box::pin(self.client.find_files(request)).await.map_err(to_errno)?)
             }
+            Some(VirtualAttribute::Trash(query)) => control::encode_reply(
+                &Box::pin(self.client.list_trash(user, file, query)).await.map_err(to_errno)?,
+            ),
+            Some(VirtualAttribute::Undelete | VirtualAttribute::Discard) => Err(Errno::EOPNOTSUPP),
             None if name == control::OPTIONS_ATTRIBUTE => Ok(self.options.format_fixed_options().into()),
             None if name == control::SYNC_ATTRIBUTE => {
                 self.wait_for_deferred_pages().await;
@@ -113,7 +117,7 @@ impl FileSystem {
         let user = &caller.get_user();
         let result = match (VirtualAttribute::parse(name), change) {
             (Some(VirtualAttribute::Striping { page_index: 0 }), ExtendedAttributeChange::Set(value)) => {
-                let result = self.client.set_striping(user, file, control::decode_striping(&value)?).await;
+                let result = self.client.set_striping(user, file, control::decode_argument(&value)?).await;
                 result.inspect_err(|error| self.striping_refusals.record_reason(user, file, error))
             }
             (_, ExtendedAttributeChange::Remove) if name == CAPABILITIES_ATTRIBUTE => {
@@ -122,7 +126,13 @@ impl FileSystem {
             // A read would start the restore too.
             (Some(VirtualAttribute::Archive { page_index: 0 }), ExtendedAttributeChange::Set(value)) => {
                 self.client.check_access(user, file, libc::R_OK as u8).await.map_err(to_errno)?;
-                self.client.start_restore(file, control::decode_bandwidth_limit(&value)?).await
+                self.client.start_restore(file, control::decode_argument(&value)?).await
+            }
+            (Some(VirtualAttribute::Undelete), ExtendedAttributeChange::Set(value)) => {
+                Box::pin(self.client.undelete_files(user, file, control::decode_argument(&value)?)).await
+            }
+            (Some(VirtualAttribute::Discard), ExtendedAttributeChange::Set(value)) => {
+                Box::pin(self.client.discard_trash(user, control::decode_argument(&value)?)).await
             }
             _ if is_unsupported(name) => return Err(Errno::EOPNOTSUPP),
             (_, change) => self.client.set_extended_attribute(user, file, name, change).await,

@@ -14,6 +14,7 @@ mod models;
 mod movement;
 mod saturation;
 mod shared_files;
+mod trash;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -81,6 +82,7 @@ const SCENARIOS: &[Scenario] = &[
     ("coded-checkpoint", coded::write_coded_checkpoints),
     ("convert", movement::convert_file),
     ("import", import::import_file),
+    ("undelete", trash::remove_and_undelete),
 ];
 
 /// The options that `run` passes on to its workload.

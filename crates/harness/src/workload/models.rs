@@ -26,7 +26,7 @@ const CACHED_STEP_COUNT: usize = 60;
 const RACER_COUNT: usize = 3;
 
 /// Turns the error `expected` into `None`.
-fn allow_error<T>(result: io::Result<T>, expected: ErrorKind) -> io::Result<Option<T>> {
+pub fn allow_error<T>(result: io::Result<T>, expected: ErrorKind) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == expected => Ok(None),
         result => result.map(Some),

@@ -107,6 +107,20 @@ pub(super) fn delete_extended_attributes(transaction: &mut dyn Transaction, inod
     Ok(())
 }
 
+/// Gives the attributes of `inode` to the ID `file`.
+pub(super) fn move_extended_attributes(
+    transaction: &mut dyn Transaction,
+    inode: &Inode,
+    file: stripefs_layout::FileId,
+) -> Result<()> {
+    for name in list_names(transaction, inode)? {
+        if let Some(value) = EXTENDED_ATTRIBUTES.get_row(transaction, &(inode.file, name.clone()))? {
+            EXTENDED_ATTRIBUTES.put_row(transaction, &(file, name), &value);
+        }
+    }
+    delete_extended_attributes(transaction, inode)
+}
+
 pub(crate) fn set_extended_attribute(
     transaction: &mut dyn Transaction,
     request: &SetExtendedAttribute,

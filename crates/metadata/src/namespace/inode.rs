@@ -56,13 +56,16 @@ pub(crate) fn get_inode(view: &dyn View, file: FileId) -> Result<Inode> {
 }
 
 pub(crate) fn find_inode(view: &dyn View, file: FileId) -> Result<Option<Inode>, StoreError> {
-    let Some(inode) = INODES.get_row(view, &file)? else { return Ok(None) };
-    Ok(Some(Inode { access_acl: inode.read_acl(view, ACCESS_ACL_ATTRIBUTE)?, ..inode }))
+    INODES.get_row(view, &file)?.map(|inode| inode.load_acl(view)).transpose()
 }
 
 impl Inode {
     pub fn save_inode(&self, transaction: &mut dyn Transaction) {
         INODES.put_row(transaction, &self.file, self);
+    }
+
+    pub(super) fn load_acl(self, view: &dyn View) -> Result<Self, StoreError> {
+        Ok(Self { access_acl: self.read_acl(view, ACCESS_ACL_ATTRIBUTE)?, ..self })
     }
 
     pub(super) fn read_acl(&self, view: &dyn View, name: &'static [u8]) -> Result<Option<Acl>, StoreError> {

@@ -54,11 +54,12 @@ impl LostAndFound {
         Ok(*self.directory.insert(create_directory(transaction, (FileId::ROOT, name), &root, 0o755, now)?))
     }
 
-    /// Replaces all names of `file` by `lost+found/UID/FILE`.
+    /// Replaces all names of `file` by `lost+found/UID/FILE`, followed by `suffix`.
     pub fn move_file(
         &mut self,
         transaction: &mut dyn Transaction,
         file: FileId,
+        suffix: &str,
         now: Timestamp,
     ) -> Result<()> {
         let mut inode = get_inode(transaction, file)?;
@@ -73,7 +74,7 @@ impl LostAndFound {
             }
         };
         self.user_directories.insert(inode.uid, directory);
-        insert_entry(transaction, directory, &Name(file.to_string().into()), &mut inode, now)?;
+        insert_entry(transaction, directory, &Name(format!("{file}{suffix}").into()), &mut inode, now)?;
         inode.save_inode(transaction);
         Ok(())
     }
@@ -103,10 +104,10 @@ pub(crate) fn remove_privileges(transaction: &mut dyn Transaction, file: FileId)
 
 /// Deletes a regular file with all of its names.
 pub(crate) fn delete_file(transaction: &mut dyn Transaction, file: FileId, now: Timestamp) -> Result<()> {
-    while let inode = get_inode(transaction, file)?
+    while let Some(inode) = super::find_inode(transaction, file)?
         && let Some(position) = inode.first_link
     {
-        unlink_entry(transaction, position, inode, now)?;
+        unlink_entry(transaction, position, inode, None, now)?;
     }
     crate::state::tables::ORPHANS.put_row(transaction, &file, &());
     delete_orphan(transaction, file, now)

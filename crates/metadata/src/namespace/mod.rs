@@ -18,6 +18,7 @@ mod permissions;
 mod privileges;
 mod queries;
 mod rename;
+pub(crate) mod trash;
 mod unlink;
 
 pub(crate) use acl_changes::set_acl;

@@ -82,7 +82,9 @@ pub(crate) fn rename_file(
             insert_entry(transaction, old_parent.file, old_name, &mut target, now)?;
             target.save_inode(transaction);
         }
-        Some((target, position)) => orphan = unlink_entry(transaction, position, target, now)?,
+        Some((target, position)) => {
+            orphan = unlink_entry(transaction, position, target, Some((user, new_name)), now)?
+        }
         None => {}
     }
     insert_entry(transaction, new_parent.file, new_name, &mut source, now)?;

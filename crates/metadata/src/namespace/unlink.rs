@@ -2,12 +2,12 @@
 
 use stripefs_consensus::Transaction;
 use stripefs_layout::{FileId, Timestamp};
-use stripefs_protocol::metadata::{FileError, Unlink};
+use stripefs_protocol::metadata::{FileError, Name, Unlink, User};
 
 use super::directory::{find_entry, get_searchable_directory, is_dot_name, remove_entry};
 use super::extended_attributes::delete_extended_attributes;
 use super::inode::EntryPosition;
-use super::{Inode, get_inode};
+use super::{Inode, find_inode, get_inode, trash};
 use crate::failure::{Result, require_condition};
 use crate::state::tables::{INODES, ORPHAN_PARENTS, ORPHANS, update_counters};
 
@@ -30,21 +30,30 @@ pub(crate) fn unlink_file(
     let entry = find_entry(transaction, parent.file, name)?.ok_or(FileError::NotFound)?;
     let inode = get_inode(transaction, entry.file)?;
     parent.check_removal(user, &inode, *is_directory)?;
-    unlink_entry(transaction, (parent.file, entry.cookie), inode, now)
+    unlink_entry(transaction, (parent.file, entry.cookie), inode, Some((user, name)), now)
 }
 
-/// Removes one name of `inode`. Returns the file if it became an orphan.
+/// Removes one name of `inode`. Returns the file if it became an orphan. Without `removal`, which has the user and that
+/// name, the file bypasses the trash.
 pub(super) fn unlink_entry(
     transaction: &mut dyn Transaction,
     position: EntryPosition,
     mut inode: Inode,
+    removal: Option<(&User, &Name)>,
     now: Timestamp,
 ) -> Result<Option<FileId>> {
     require_condition(!inode.has_entries(), FileError::NotEmpty)?;
     remove_entry(transaction, position, &mut inode, now)?;
     let has_name = inode.first_link.is_some();
+    let record = match removal.filter(|_| !has_name) {
+        Some((user, name)) => trash::record_removal(transaction, inode.file, (position.0, name), user, now)?,
+        None => None,
+    };
     if !has_name && !inode.is_regular() {
-        delete_inode(transaction, &inode)?;
+        match record {
+            Some(record) => trash::store_inode(transaction, record, inode, Vec::new())?,
+            None => delete_inode(transaction, &inode)?,
+        }
         return Ok(None);
     }
     inode.save_inode(transaction);
@@ -67,8 +76,11 @@ pub(crate) fn delete_orphan(transaction: &mut dyn Transaction, file: FileId, now
     if ORPHANS.get_row(transaction, &file)?.is_some() {
         ORPHANS.delete_row(transaction, &file);
         ORPHAN_PARENTS.delete_row(transaction, &file);
-        let inode = get_inode(transaction, file)?;
-        delete_inode(transaction, &inode)?;
+        // A file that has left the trash has neither an inode nor a record.
+        if let Some(inode) = find_inode(transaction, file)? {
+            trash::delete_record(transaction, file)?;
+            delete_inode(transaction, &inode)?;
+        }
         stripefs_controller_state::delete_file(transaction, file, now)?;
     }
     Ok(())

@@ -10,11 +10,14 @@ use stripefs_protocol::inventory::InventoryEntry;
 
 use super::fragments::check_references;
 use crate::failure::Result;
-use crate::namespace::get_path;
 use crate::namespace::lost_files::{LostAndFound, create_unnamed_file, delete_file, remove_privileges};
+use crate::namespace::trash::{find_trashed_inode, unpack_regular_file};
+use crate::namespace::{find_inode, get_path};
 use crate::state::tables::get_counters;
 
 const FILES_PER_TRANSACTION: usize = 256;
+/// Ends the name in `lost+found` of a file that was in the trash at the time of the backup.
+const REMOVED_SUFFIX: &str = ".removed";
 
 /// Sorts the evidence by file on the disk, because it does not fit in memory. It is empty when a restore ends.
 pub(super) const EVIDENCE: Table<(FileId, (u8, u64)), EvidenceRow> = Table::new(127);
@@ -110,20 +113,39 @@ impl FileRestorer {
             };
             create_unnamed_file(transaction, file, owner, self.now)?;
         }
+        if !is_new
+            && find_inode(transaction, file)?.is_none()
+            && find_trashed_inode(transaction, file)?.is_none()
+        {
+            // It had left the trash, and only awaited its deletion.
+            return delete_file(transaction, file, self.now).map(|()| None);
+        }
+        // It may have been undeleted since the backup, so it must not expire.
+        let was_removed = unpack_regular_file(transaction, file, self.now)?;
         restored.outcome = restore_file(transaction, file, &evidence, &self.disks, self.now)?;
         if restored.outcome != FileOutcome::Unchanged {
             remove_privileges(transaction, file)?;
         }
-        if !is_new && matches!(restored.outcome, FileOutcome::Unchanged | FileOutcome::Rebuilt) {
+        if !is_new
+            && !was_removed
+            && matches!(restored.outcome, FileOutcome::Unchanged | FileOutcome::Rebuilt)
+        {
             return Ok(Some(restored));
         }
         restored.old_path = get_path(transaction, file)?;
-        if restored.outcome == FileOutcome::Deleted || (!is_new && restored.old_path.is_none()) {
+        if restored.outcome == FileOutcome::Deleted
+            || (!is_new && !was_removed && restored.old_path.is_none())
+        {
             delete_file(transaction, file, self.now)?;
             return Ok(restored.old_path.is_some().then_some(restored));
         }
         // No program may take doubtful content for that of the old name.
-        self.lost_and_found.move_file(transaction, file, self.now)?;
+        self.lost_and_found.move_file(
+            transaction,
+            file,
+            if was_removed { REMOVED_SUFFIX } else { "" },
+            self.now,
+        )?;
         Ok(Some(RestoredFile { new_path: get_path(transaction, file)?, ..restored }))
     }
 

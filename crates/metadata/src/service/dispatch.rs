@@ -190,6 +190,18 @@ impl Leader {
             Request::ListExtendedAttributes(request) => {
                 self.answer_query(request, namespace::list_extended_attributes).await?
             }
+            Request::ListTrash(request) => {
+                let read = move |view: &dyn View| {
+                    namespace::trash::list_trash(view, &request).map(encode_response::<ListTrash>)
+                };
+                self.run_with_confirmation(self.read_applied_state(read)).await?
+            }
+            Request::Undelete(request) => {
+                encode_response::<Undelete>(Box::pin(self.undelete_files(request)).await?)
+            }
+            Request::DiscardTrash(request) => {
+                encode_response::<DiscardTrash>(Box::pin(self.discard_trash(request)).await?)
+            }
             Request::GetQuotas(request) => encode_response::<GetQuotas>(self.get_quotas(request).await?),
             Request::GetCapacity(_) => {
                 let file_count = self.read_state(|view| Ok(get_counters(view)?.file_count)).await?;

@@ -14,6 +14,7 @@ use crate::namespace::{self, WRITE};
 use crate::session::WriteAccess;
 use crate::state::Change;
 use crate::state::open_files::is_file_listed;
+use crate::state::tables::INODES;
 
 const WRITE_ACCESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -43,7 +44,11 @@ impl Leader {
             }
             Ok::<_, MetadataError>(pending_grant)
         })?;
-        let result = self.get_gated_layout(&request).await;
+        // The controller has the layout of a file in the trash. The pending grant keeps any other file out of it.
+        let result = match INODES.get_row(&*self.store.get_view(), &file) {
+            Ok(None) => Err(FileError::StaleHandle.into()),
+            _ => self.get_gated_layout(&request).await,
+        };
         let mut update_number = 0;
         let mut grant = self.with_sessions(|table| {
             let result = result.and_then(|grant| {

@@ -30,6 +30,7 @@ use super::point_reads::PointReads;
 use super::quotas::Quotas;
 use super::removed_files::RemovedFiles;
 use super::shared_sizes::SharedSizes;
+use super::trash::{Trash, publish_pool_bytes};
 use super::truncate_gates::TruncateGates;
 use super::upgrade::ServerVersions;
 use crate::failure::{Failure, Result};
@@ -65,6 +66,7 @@ pub(super) struct Leader {
     pub snapshots: Snapshots,
     pub removed_files: Mutex<RemovedFiles>,
     pub shared_sizes: SharedSizes,
+    pub trash: Trash,
     pub truncate_gates: TruncateGates,
     point_reads: PointReads,
     proposal_credits: Arc<CreditPool>,
@@ -138,7 +140,11 @@ async fn commit_command<T: DeserializeOwned>(
 }
 
 fn get_owner(view: &dyn View, file: FileId) -> Result<Option<(FileOwner, u16, Timestamp)>, StoreError> {
-    Ok(crate::namespace::find_inode(view, file)?.map(|inode| {
+    let inode = match crate::namespace::find_inode(view, file)? {
+        None => crate::namespace::trash::find_trashed_inode(view, file)?,
+        inode => inode,
+    };
+    Ok(inode.map(|inode| {
         (FileOwner { uid: inode.uid, gid: inode.gid }, inode.get_mode_without_acl(), inode.change_time)
     }))
 }
@@ -197,6 +203,11 @@ impl Leader {
             key.clone(),
             options.controller.clone(),
         )?;
+        let (view, publisher) = (store.get_view(), controller.clone());
+        runtime
+            .run_blocking(move || publish_pool_bytes(&*view, &publisher))
+            .await
+            .inspect_err(|_| controller.stop())?;
         let (runtime, store) = (runtime.clone(), store.clone());
         Ok(Arc::new(Self {
             quotas: Quotas::new(term, has_limits, runtime.get_boot_time()),
@@ -227,6 +238,7 @@ impl Leader {
             open_file_commits: Rounds::default(),
             snapshots: Snapshots::default(),
             removed_files: Mutex::default(),
+            trash: Trash::new(options.trash_retention.unwrap_or(crate::DEFAULT_TRASH_RETENTION)),
             initial_revoked_names,
         }))
     }

@@ -77,6 +77,10 @@ impl Conflicts {
             // No path leads to an unpublished tree.
             Change::Import(_) => return None,
             Change::ResetTimes(request) => (Some(request.file), Vec::new()),
+            // Its files have no leases, as they have no names.
+            Change::Undelete(Undelete { directory, entries, .. }) => {
+                (None, entries.iter().map(|(_, name)| (*directory, name.clone())).collect())
+            }
             Change::BeginTerm { .. }
             | Change::FinalizeUpgrade
             | Change::StartMigration(_)
@@ -96,6 +100,10 @@ impl Conflicts {
             | Change::RecordStoredBytes(_)
             // An orphan gets no lease.
             | Change::DeleteOrphans(_)
+            | Change::TrashOrphans(_)
+            | Change::AdvanceTrashClock(_)
+            | Change::EvictTrash(_)
+            | Change::DiscardTrash(_)
             | Change::RetainFiles(_)
             | Change::ReleaseFiles(_)
             | Change::SweepRetentions | Change::UpdateOpenFiles(_) | Change::AdvanceSweepTimer(_) | Change::FenceWriters(_)
@@ -104,7 +112,10 @@ impl Conflicts {
             | Change::RecordServerCredential(..)
             | Change::SweepClients { .. } => return None,
         };
-        let files = file.into_iter().chain(names.iter().map(|(parent, _)| *parent)).collect();
+        let mut files = Vec::from_iter(file.into_iter().chain(names.iter().map(|(parent, _)| *parent)));
+        if matches!(change, Change::Undelete(_)) {
+            files.dedup();
+        }
         Some(Self {
             files,
             names,

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::MetadataError;
 
+use super::trash::is_orphan;
 use super::{Leader, RETRY_INTERVAL};
 use crate::BackupSchedule;
 use crate::failure::Result;
@@ -28,8 +29,8 @@ impl Leader {
         join5(
             join(self.expire_sessions(), self.trim_open_files()),
             join(self.maintain_quotas(), self.maintain_clock()),
-            self.delete_orphans(),
             join(self.sweep_clients(), self.sweep_imports()),
+            join(self.delete_orphans(), self.maintain_trash()),
             self.run_periodic_backups(backup_schedule),
         )
         .await;
@@ -135,18 +136,33 @@ impl Leader {
         }
     }
 
+    /// Returns the next orphans that nobody has open, and that nobody can open or undelete from now on.
+    fn begin_orphan_deletion(&self) -> Vec<FileId> {
+        let (files, undeleted_files): (Vec<_>, Vec<_>) = self.with_sessions(|table| {
+            if !table.is_recovered() {
+                return Default::default();
+            }
+            // An undelete holds a lock until it is applied, so this view has each one that `begin_deletion` could miss.
+            let view = self.store.get_view();
+            let files = table.locks.begin_deletion(DELETION_BATCH_SIZE);
+            let (files, undeleted_files): (_, Vec<_>) =
+                files.into_iter().partition(|&file| is_orphan(&*view, file));
+            table.locks.end_deletion(&undeleted_files);
+            (files, undeleted_files)
+        });
+        undeleted_files.into_iter().for_each(|file| self.controller.forget_unlinked_file(file));
+        files
+    }
+
     async fn delete_closed_orphans(&self, tier_queue: &Mutex<VecDeque<FileId>>) {
         loop {
             self.end_retentions();
-            let files: Vec<FileId> = self.with_sessions(|table| {
-                if table.is_recovered() {
-                    table.locks.begin_deletion(DELETION_BATCH_SIZE)
-                } else {
-                    Vec::new()
-                }
-            });
-            let (waiting_files, ready_files): (Vec<FileId>, Vec<FileId>) =
-                files.iter().partition(|&&file| self.controller.has_stale_copies(file));
+            let files = self.begin_orphan_deletion();
+            let (waiting_files, ready_files): (Vec<FileId>, Vec<FileId>) = self
+                .trash_closed_orphans(&files)
+                .await
+                .into_iter()
+                .partition(|&file| self.controller.has_stale_copies(file));
             tier_queue.lock().extend(waiting_files);
             self.commit_orphan_deletion(&ready_files).await;
             if files.len() < DELETION_BATCH_SIZE {

@@ -31,6 +31,7 @@ mod retentions;
 mod server_credentials;
 mod sessions;
 mod shared_sizes;
+mod trash;
 mod truncate_gates;
 mod upgrade;
 

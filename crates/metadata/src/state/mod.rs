@@ -28,14 +28,15 @@ use stripefs_controller_state::version::{
 use stripefs_layout::{ClientId, ClusterVersion, FileId, ServerId, SessionId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
-    Create, FileError, Link, MetadataError, Name, OpenSession, PauseMigrations, Rename, RequestId,
-    ResetTimes, SetAttributes, SetCopyCount, SetExtendedAttribute, SetFileLock, SetJobLimits, SetQuota,
-    SetStriping, StartArchiveAction, StartMigration, Unlink,
+    Create, DiscardTrash, FileError, Link, MetadataError, Name, OpenSession, PauseMigrations, Rename,
+    RequestId, ResetTimes, SetAttributes, SetCopyCount, SetExtendedAttribute, SetFileLock, SetJobLimits,
+    SetQuota, SetStriping, StartArchiveAction, StartMigration, Undelete, Unlink,
 };
 use tables::{CAPABILITY_KEY, LEADER_TERM};
 
 use crate::failure::{Failure, Result};
 use crate::namespace::imports::{ImportChange, change_import};
+use crate::namespace::trash;
 use crate::{RootDirectory, namespace, quota};
 
 /// Applies the commands of the metadata service and of the controller.
@@ -122,6 +123,13 @@ pub(crate) enum Change {
     RecordClock(clock::ClockRecord),
     Import(ImportChange),
     SetJobLimits(SetJobLimits),
+    /// Returns the files that stay orphans.
+    TrashOrphans(Vec<trash::TrashedOrphan>),
+    /// Has each file's removal time. Returns the new orphans, as `DiscardTrash` does.
+    EvictTrash(Vec<(FileId, Timestamp)>),
+    AdvanceTrashClock(Duration),
+    DiscardTrash(DiscardTrash),
+    Undelete(Undelete),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,7 +154,7 @@ impl Change {
     /// Other changes only record data that is already stored, so a quota does not refuse them.
     fn is_limited_by_quotas(&self) -> bool {
         match self {
-            Self::Create(_) => true,
+            Self::Create(_) | Self::Undelete(_) => true,
             Self::Rename(request)
             | Self::RenameOverClosedFile(request, _)
             | Self::ReplaceDirectory(request, _) => request.old_parent != request.new_parent,
@@ -205,6 +213,8 @@ impl Change {
             | Self::StartArchiveAction(StartArchiveAction { id, .. })
             | Self::Import(ImportChange::Begin(stripefs_protocol::import::BeginImport { id, .. }))
             | Self::EndLockWait(id)
+            | Self::DiscardTrash(DiscardTrash { id, .. })
+            | Self::Undelete(Undelete { id, .. })
             | Self::SetFileLock { request: SetFileLock { id, .. }, .. } => Some(*id),
             Self::BeginTerm { .. }
             | Self::OpenSession { .. }
@@ -212,6 +222,9 @@ impl Change {
             | Self::EvictSession(_)
             | Self::RecordSilences(_)
             | Self::DeleteOrphans(_)
+            | Self::TrashOrphans(_)
+            | Self::AdvanceTrashClock(_)
+            | Self::EvictTrash(_)
             | Self::CountQuotaUsage { .. }
             | Self::CountLinkedFiles { .. }
             | Self::CountOrphans { .. }
@@ -381,6 +394,11 @@ fn apply_change(
         Change::DeleteOrphans(files) => encode_response(
             files.into_iter().try_for_each(|file| namespace::delete_orphan(transaction, file, now)),
         ),
+        Change::TrashOrphans(orphans) => encode_response(trash::trash_orphans(transaction, orphans, now)),
+        Change::AdvanceTrashClock(step) => encode_response(trash::advance_clock(transaction, step)),
+        Change::EvictTrash(files) => encode_response(trash::evict_files(transaction, &files)),
+        Change::DiscardTrash(request) => encode_response(trash::discard_files(transaction, &request)),
+        Change::Undelete(request) => encode_response(trash::undelete_files(transaction, &request, now)),
         Change::RetainFiles(request) => encode_response(retentions::retain_files(transaction, request)),
         Change::ReleaseFiles(session) => encode_response(retentions::release_files(transaction, session)),
         Change::UpdateOpenFiles(updates) => {

@@ -17,6 +17,7 @@ use super::retentions::RetentionRecord;
 use super::sessions::SessionRecord;
 use crate::namespace::import_entries::ImportedInode;
 use crate::namespace::imports::ImportRecord;
+use crate::namespace::trash::{Account, AccountKey, QueuedFile, TrashRecord};
 use crate::namespace::{Inode, StoredEntry};
 use crate::quota::{Charge, QuotaRecord};
 
@@ -66,6 +67,15 @@ pub(crate) const IMPORTS: Table<ImportId, ImportRecord> = Table::new(103);
 pub(crate) const SOURCE_INODES: Table<(ImportId, u64), ImportedInode> = Table::new(104);
 /// Keyed by the kind and ID of the subject.
 pub(crate) const JOB_LIMITS: Table<(u8, u64), (JobSubject, JobLimits)> = Table::new(91);
+pub(crate) const TRASH: Table<FileId, TrashRecord> = Table::new(60);
+/// The checksum of each removed file's name, by the trash key of its directory.
+pub(crate) const TRASH_INDEX: Table<(FileId, FileId), u32> = Table::new(61);
+/// The first ID of each directory that was undeleted.
+pub(crate) const TRASH_KEYS: Table<FileId, FileId> = Table::new(62);
+pub(crate) const TRASH_ACCOUNTS: Table<AccountKey, Account> = Table::new(63);
+pub(crate) const TRASH_CLOCK: Table<(), std::time::Duration> = Table::new(67);
+/// The files of each account, numbered from the oldest.
+pub(crate) const TRASH_QUEUES: Table<(AccountKey, u64), QueuedFile> = Table::new(64);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Counters {

@@ -272,6 +272,7 @@ fn commands_and_rows_keep_their_encoding() {
         OPEN_FILES SWEEP_TIMER CLOCK
         IMPORTS SOURCE_INODES
         JOB_LIMITS
+        TRASH TRASH_INDEX TRASH_KEYS TRASH_ACCOUNTS TRASH_CLOCK TRASH_QUEUES
     };
     assert_eq!(
         table_count,

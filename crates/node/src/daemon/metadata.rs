@@ -147,6 +147,8 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
     if let Some(seconds) = configuration.metadata.repack_age_seconds {
         options.controller.repack_age = std::time::Duration::from_secs(seconds.into());
     }
+    options.trash_retention =
+        configuration.metadata.trash_retention_seconds.map(|seconds| Duration::from_secs(seconds.into()));
     options.controller.placement_seed = configuration.metadata.placement_seed.map(u64::from);
     let backup_seconds =
         configuration.metadata.backup_interval_seconds.unwrap_or(DEFAULT_BACKUP_INTERVAL_SECONDS);

@@ -10,6 +10,7 @@ mod pools;
 mod probes;
 mod slow_targets;
 mod spread;
+mod trash;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -136,6 +137,8 @@ pub struct ClusterMap {
     pub reservations: Reservations,
     pending_frees: BTreeMap<TargetId, pending_frees::PendingFrees>,
     pub busy_targets: BusyTargets,
+    /// What the trash holds in each pool. A pool whose trash was just evicted for lack of space keeps an entry of 0.
+    pub trash_bytes: BTreeMap<Option<String>, u64>,
     /// As of the last tick.
     pub pools: BTreeMap<Option<String>, Pool>,
     /// The members of each of `pools`, in ascending order.

@@ -21,6 +21,7 @@ mod server;
 mod session;
 mod slowdown;
 mod totals;
+mod trash;
 mod version;
 
 pub use administration::*;
@@ -45,6 +46,7 @@ pub use server::*;
 pub use session::*;
 pub use slowdown::*;
 pub use totals::*;
+pub use trash::*;
 pub use version::*;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,7 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{ClientId, FileId, Geometry, SessionId, Striping, Timestamp};
 
-use super::{FindFiles, FoundEntry, GetQuotas, LayoutGrant, MetadataError, MetadataRequest};
+use super::{
+    DiscardTrash, FindFiles, FoundEntry, GetQuotas, LayoutGrant, ListTrash, MetadataError, MetadataRequest,
+    Undelete,
+};
 use crate::{AccessMode, OpenPermit, define_requests};
 
 pub const MAX_NAME_LENGTH: usize = 255;
@@ -40,6 +43,9 @@ define_requests! {
         ReplaceDirectory => (),
         ListAncestors => Vec<(FileId, Name)>,
         DescribePrivileges => PrivilegeDetails,
+        ListTrash => super::TrashPage,
+        Undelete => (),
+        DiscardTrash => (),
     }
 }
 

@@ -9,6 +9,7 @@ mod placement;
 mod quota;
 mod runtime;
 mod setup;
+mod trash;
 
 use std::path::PathBuf;
 
@@ -93,6 +94,10 @@ enum Command {
     /// Limit Slurm jobs and users, and show what a job has done
     #[command(subcommand)]
     Job(job::JobCommand),
+    /// List and empty the trash, which keeps removed files for a day
+    #[command(subcommand)]
+    Trash(trash::TrashCommand),
+    Undelete(trash::UndeleteArguments),
     Top(top::TopArguments),
     /// List clients and their locks, and evict them
     #[command(subcommand)]
@@ -145,6 +150,8 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
         Command::Find(arguments) => run_async(arguments.run_command(&selector)),
         Command::Quota(command) => run_async(command.run_command(&selector)),
         Command::Job(command) => run_async(command.run_command(&selector)),
+        Command::Trash(command) => run_async(command.run_command(&selector)),
+        Command::Undelete(arguments) => run_async(arguments.run_command(&selector)),
         Command::Df(arguments) => run_async(arguments.run_command(&selector)),
         Command::Top(arguments) => run_async(arguments.run_command(&selector)),
         Command::Client(command) => run_async(command.run_command(&selector)),

@@ -102,7 +102,7 @@ fn check_life_cycle(cluster: &TestCluster, tier: &Path) {
     assert_content(&reader, &expected);
     wait_until("the old copy is deleted", || !old_objects.iter().any(|object| object.exists()));
     drop((reader, writer));
-    fs::remove_file(cluster.get_path(0, "file")).unwrap();
+    cluster.delete_file("file");
     wait_until("the last copy is deleted", || list_objects(tier).is_empty());
     cluster.wait_for_empty_servers();
 }

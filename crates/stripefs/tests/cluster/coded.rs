@@ -160,7 +160,7 @@ fn six_servers_code_large_files_by_default_and_the_commands_say_so() {
     let ratio = raw_bytes / (mounted.f_blocks * mounted.f_frsize) as f64;
     assert!((1.24..1.26).contains(&ratio), "statvfs divides the capacity by {ratio}: {space}");
 
-    fs::remove_file(cluster.get_path(0, "file")).unwrap();
+    cluster.delete_file("file");
     cluster.wait_for_storage_ratio(0.0);
     cluster.create_striped_file("copies", "-N 2", FILE_SIZE);
     assert_eq!(cluster.get_layout("copies")["code"], Value::Null);

@@ -129,6 +129,13 @@ impl TestCluster {
         command
     }
 
+    /// Removes `name` through the first mount, and makes it bypass the trash.
+    #[track_caller]
+    pub fn delete_file(&self, name: &str) {
+        std::fs::remove_file(self.get_path(0, name)).unwrap();
+        self.run_command("trash empty mnt/0");
+    }
+
     /// Returns the path of `name` under a mount.
     pub fn get_path(&self, mount_index: usize, name: impl AsRef<Path>) -> PathBuf {
         self.get_mount_point(mount_index).join(name)

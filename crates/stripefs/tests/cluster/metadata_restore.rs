@@ -144,7 +144,7 @@ impl TestCluster {
 
     fn delete_file_and_wait(&self, name: &str) {
         let file_count = self.query_json("status")["data"]["file_count"].as_u64();
-        fs::remove_file(self.get_path(0, name)).unwrap();
+        self.delete_file(name);
         wait_until("the file and all retired replicas are deleted", || {
             let data = &self.query_json("status")["data"];
             data["file_count"].as_u64() < file_count && data["retired_replica_count"] == 0

@@ -93,7 +93,7 @@ fn quiescence_needs_the_seal_and_the_deletion_of_files() {
     writer.write_all_at(b"data", 0).unwrap();
     cluster.run_command("wait");
     assert_contains(&find_pending_work(), "is not sealed");
-    std::fs::remove_file(cluster.get_path(0, "file")).unwrap();
+    cluster.delete_file("file");
     assert_contains(&find_pending_work(), "is not deleted");
     drop(writer);
     cluster.wait_until_quiescent();

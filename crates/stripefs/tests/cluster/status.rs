@@ -122,7 +122,7 @@ fn the_progress_of_a_drain_advances_within_a_file_and_survives_a_leader_change()
         "drain of storage-0: 0% of 32 MiB moved, 0 B/s, waiting: ",
     );
     cluster.run_command("wait");
-    fs::remove_file(cluster.get_path(0, "deleted")).unwrap();
+    cluster.delete_file("deleted");
     wait_until("half of the data is gone", || get_drain()["moved_percent"] == 50);
 
     cluster.kill_nodes(&cluster.list_nodes(NodeKind::Metadata).unwrap()).unwrap();

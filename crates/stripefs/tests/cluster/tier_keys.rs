@@ -43,7 +43,7 @@ fn servers_follow_temporary_keys_and_delete_without_bulk_requests() {
     assert_content(&cluster.open_file(0, "file"), &expected);
 
     assert_eq!(count_manifests(&server.get_bucket_directory()), 1);
-    fs::remove_file(cluster.get_path(0, "file")).unwrap();
+    cluster.delete_file("file");
     wait_until("the copy is deleted", || count_manifests(&server.get_bucket_directory()) == 0);
     for node in
         [NodeKind::Metadata, NodeKind::Storage].into_iter().flat_map(|kind| cluster.list_nodes(kind).unwrap())

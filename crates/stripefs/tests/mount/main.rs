@@ -40,6 +40,7 @@ mod security;
 mod support;
 mod system_calls;
 mod threads;
+mod trash;
 mod uninspectable;
 mod workers;
 mod write_backs;

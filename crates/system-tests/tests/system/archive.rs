@@ -294,6 +294,7 @@ async fn a_dirty_copy_and_its_file_are_deleted_promptly_unless_the_tier_fails() 
         let error_percent = if restarts_in_outage { 100 } else { 0 };
         fixture.cluster.tier.set_faults(TierFaults { error_percent, ..TierFaults::default() });
         fixture.client.unlink_file(ROOT, FileId::ROOT, b"file").await.unwrap();
+        empty_trash(&fixture.client).await;
         sleep_seconds(3).await;
         if restarts_in_outage {
             fixture.cluster.restart_metadata();
@@ -311,7 +312,11 @@ async fn a_file_with_a_stale_copy_is_deleted_only_after_that_copy() {
     for stale_copy in ["dirty", "backing", "replaced"] {
         let fixture = Fixture::start().await;
         let (client, tier) = (&fixture.client, &fixture.cluster.tier);
-        let file_exists = async |file| client.get_archive_state(file).await.is_ok();
+        // A file that has left the trash has only this record.
+        let file_exists = async |file| {
+            let view = fixture.cluster.consensus.get_view();
+            stripefs_controller_state::get_file_summary(&*view, file).unwrap().is_some()
+        };
         fixture.run_action(ArchiveAction::Archive).await.unwrap();
         let stale_manifest =
             fixture.list_objects().into_iter().find(|key| key.ends_with("/manifest")).unwrap();
@@ -331,6 +336,9 @@ async fn a_file_with_a_stale_copy_is_deleted_only_after_that_copy() {
         let other_file = open_striped(client, 1).await;
         other_file.close().await.unwrap();
         client.unlink_file(ROOT, FileId::ROOT, b"file").await.unwrap();
+        // Both files pass through the trash.
+        sleep_seconds(3).await;
+        empty_trash(client).await;
         sleep_seconds(3).await;
         assert!(!file_exists(other_file.get_id()).await, "the tier delays the deletion of another file");
         sleep(Duration::from_secs(60)).await;

@@ -393,6 +393,12 @@ impl Cluster {
     }
 }
 
+/// Makes the files that were removed from the root directory be deleted, each once it is closed.
+pub async fn empty_trash(client: &Client) {
+    let page = client.list_trash(ROOT, FileId::ROOT, TrashQuery::default()).await.unwrap();
+    client.discard_trash(ROOT, page.entries.iter().map(|entry| entry.file).collect()).await.unwrap();
+}
+
 pub async fn open_striped(client: &Client, stripe_count: u32) -> Arc<File> {
     let striping = Some(Striping::new(UNIT, StripeCount::AtMost(stripe_count)));
     Arc::new(

@@ -37,5 +37,6 @@ mod slow_calls;
 mod slow_disks;
 mod space;
 mod status;
+mod trash;
 mod upgrade;
 mod worker;

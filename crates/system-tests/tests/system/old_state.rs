@@ -149,6 +149,7 @@ async fn a_disk_records_a_deletion_in_its_label_first() {
     sleep_seconds(60).await;
     let previous_epoch = disk.get_label().last_epoch;
     client.unlink_file(ROOT, FileId::ROOT, b"file").await.unwrap();
+    empty_trash(&client).await;
     while count_stored_bytes(disk) > 0 {
         sleep(Duration::from_millis(1)).await;
     }

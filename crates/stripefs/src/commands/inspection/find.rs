@@ -88,14 +88,24 @@ fn parse_size_range(text: &str) -> Result<RangeInclusive<u64>> {
     })
 }
 
-/// Returns the ages in seconds. As in `find`, an age is rounded down to whole units before the comparison.
-fn parse_age_range(text: &str) -> Result<RangeInclusive<i64>> {
-    let (sign, magnitude) = split_sign(text);
+/// Returns the age and its unit in seconds.
+fn parse_age_with_unit(magnitude: &str) -> Result<(i64, i64)> {
     let split_unit = |(suffix, seconds)| Some((magnitude.strip_suffix(suffix)?, seconds));
     let (count, unit) = TIME_UNITS.into_iter().find_map(split_unit).unwrap_or((magnitude, DAY_SECONDS));
     let count: u32 =
         count.parse().ok().context("expected a whole number with an optional suffix s, m, h, d, w or y")?;
-    let age = i64::from(count) * unit;
+    Ok((i64::from(count) * unit, unit))
+}
+
+/// Returns seconds. A number without a suffix counts days.
+pub fn parse_age(text: &str) -> Result<i64> {
+    Ok(parse_age_with_unit(text)?.0)
+}
+
+/// Returns the ages in seconds. As in `find`, an age is rounded down to whole units before the comparison.
+fn parse_age_range(text: &str) -> Result<RangeInclusive<i64>> {
+    let (sign, magnitude) = split_sign(text);
+    let (age, unit) = parse_age_with_unit(magnitude)?;
     Ok(match sign {
         "+" => age + unit..=i64::MAX,
         "-" => i64::MIN..=age - 1,

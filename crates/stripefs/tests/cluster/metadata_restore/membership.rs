@@ -53,11 +53,26 @@ fn a_partly_deleted_file_makes_no_disk_look_failed() {
     cluster.run_command("migrate -S 128K mnt/0/file");
     cluster.run_command("metadata backup backups");
     cluster.kill_node(NodeName::for_storage(1)).unwrap();
-    fs::remove_file(cluster.get_path(0, "file")).unwrap();
+    cluster.delete_file("file");
     cluster.wait_for_deletions();
     cluster.restore_metadata("backups", 0..4, 3);
     wait_until("all servers are up", || !cluster.list_health_codes().contains(&"SERVER_DOWN".into()));
     assert!(!cluster.list_health_codes().contains(&"TARGET_FAILED".into()));
+}
+
+#[test]
+fn a_file_that_was_undeleted_since_the_backup_does_not_expire() {
+    let cluster = &TestCluster::start(2, 1);
+    let path = cluster.get_path(0, "file");
+    fs::write(&path, "data").unwrap();
+    let inode = std::os::unix::fs::MetadataExt::ino(&fs::metadata(&path).unwrap());
+    fs::remove_file(&path).unwrap();
+    cluster.wait_until_quiescent();
+    cluster.run_command("metadata backup backups");
+    cluster.run_command("undelete mnt/0/file");
+    cluster.restore_metadata("backups", 0..2, 0);
+    let name = format!("lost+found/{}/{inode}.removed", rustix::process::geteuid().as_raw());
+    assert_eq!(fs::read_to_string(cluster.get_path(0, name)).unwrap(), "data");
 }
 
 #[test]

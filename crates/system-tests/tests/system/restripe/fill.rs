@@ -310,6 +310,7 @@ async fn an_unlinked_file_is_readable_until_it_is_closed_and_then_leaves_no_repl
     let setup = Setup::start(12).await;
     let id = setup.swap_objects(STOPPED).await;
     setup.client.unlink_file(ROOT, FileId::ROOT, b"file").await.unwrap();
+    empty_trash(&setup.client).await;
     sleep_seconds(5).await;
     assert_eq!(setup.file.read_at(UNIT, 10).await, Ok(create_data(1, 10)));
     let Setup { cluster, client, file } = setup;

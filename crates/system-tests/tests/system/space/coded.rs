@@ -140,6 +140,7 @@ async fn the_shards_of_a_deleted_file_are_collected_from_a_disk_that_was_rolled_
     assert!(snapshot.get_usage().stored_bytes > 0);
     file.close().await.unwrap();
     setup.client.unlink_file(ROOT, FileId::ROOT, b"file").await.unwrap();
+    empty_trash(&setup.client).await;
     sleep_seconds(30).await;
     setup.cluster.restart_server(0, snapshot).await;
     sleep_seconds(30).await;

@@ -2,6 +2,7 @@
 
 mod coded;
 mod headroom;
+mod trash;
 mod unlinks;
 
 use std::sync::Arc;

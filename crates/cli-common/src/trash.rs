@@ -1,0 +1,87 @@
+//! The calls of `trash` and `undelete`, for both kinds of [`Location`].
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+
+use anyhow::Result;
+use stripefs_client::{FileKind, Name, TrashPage, TrashQuery, get_current_user};
+use stripefs_fuse::control;
+use stripefs_layout::FileId;
+
+use crate::location::{FailureCounter, FileAccess, Location, run_on_path};
+
+impl FileAccess {
+    pub async fn list_trash(&self, directory: &Location, query: TrashQuery) -> Result<TrashPage> {
+        match directory {
+            Location::Mounted(path) => run_on_path(path, move |path| control::list_trash(path, query)).await,
+            Location::InCluster(path) => {
+                let directory = self.resolve_path(path).await?;
+                Ok(self.get_client().await?.list_trash(&get_current_user(), directory, query).await?)
+            }
+        }
+    }
+
+    pub async fn undelete_files(&self, directory: &Location, entries: Vec<(FileId, Name)>) -> Result<()> {
+        match directory {
+            Location::Mounted(path) => {
+                run_on_path(path, move |path| control::undelete_files(path, &entries)).await
+            }
+            Location::InCluster(path) => {
+                let directory = self.resolve_path(path).await?;
+                Ok(self.get_client().await?.undelete_files(&get_current_user(), directory, entries).await?)
+            }
+        }
+    }
+
+    pub async fn discard_trash(&self, directory: &Location, files: Vec<FileId>) -> Result<()> {
+        match directory {
+            Location::Mounted(path) => {
+                run_on_path(path, move |path| control::discard_trash(path, &files)).await
+            }
+            Location::InCluster(_) => {
+                Ok(self.get_client().await?.discard_trash(&get_current_user(), files).await?)
+            }
+        }
+    }
+
+    /// Returns false if nothing has the name.
+    pub async fn is_directory(&self, location: &Location) -> Result<bool> {
+        let result = match location {
+            Location::Mounted(path) => {
+                run_on_path(path, |path| fs::metadata(path).map(|metadata| metadata.is_dir())).await
+            }
+            Location::InCluster(path) => {
+                let query = async {
+                    let attributes =
+                        self.get_client().await?.get_attributes(self.resolve_path(path).await?).await?;
+                    Ok(attributes.kind == FileKind::Directory)
+                };
+                query.await
+            }
+        };
+        result.or_else(|error| if FailureCounter::is_missing_file(&error) { Ok(false) } else { Err(error) })
+    }
+
+    /// Follows no symbolic link.
+    pub async fn list_subdirectories(&self, directory: &Location) -> Result<Vec<Location>> {
+        let path = match directory {
+            Location::InCluster(path) => path,
+            Location::Mounted(path) => {
+                return run_on_path(path, |path| {
+                    let mut children = Vec::new();
+                    for entry in fs::read_dir(path)? {
+                        let entry = entry?;
+                        children.extend(entry.file_type()?.is_dir().then(|| Location::Mounted(entry.path())));
+                    }
+                    Ok::<_, std::io::Error>(children)
+                })
+                .await;
+            }
+        };
+        let directory = self.resolve_path(path).await?;
+        let entries = self.get_client().await?.list_directory(&get_current_user(), directory, false).await?;
+        let entries = entries.iter().filter(|entry| entry.kind == FileKind::Directory);
+        Ok(entries.map(|entry| Location::InCluster(path.join(OsStr::from_bytes(&entry.name.0)))).collect())
+    }
+}

@@ -1,0 +1,33 @@
+//! Lists, recovers and discards removed files.
+
+use stripefs_call_journal::ChangeKind;
+use stripefs_layout::FileId;
+use stripefs_protocol::metadata::{DiscardTrash, ListTrash, Name, TrashPage, TrashQuery, Undelete, User};
+
+use crate::{Client, Result};
+
+impl Client {
+    /// Returns one page of the files that lost their last name in `directory`, and that `user` owns or has removed.
+    pub async fn list_trash(&self, user: &User, directory: FileId, query: TrashQuery) -> Result<TrashPage> {
+        let request = ListTrash { user: user.clone(), directory, query };
+        self.trace_file_call("list_trash", directory, self.context.call_metadata(request)).await
+    }
+
+    /// Gives each file of the trash of `directory` the name beside it, or else changes nothing. A directory comes back
+    /// empty and with a new ID, and its own trash has its entries.
+    pub async fn undelete_files(
+        &self,
+        user: &User,
+        directory: FileId,
+        entries: Vec<(FileId, Name)>,
+    ) -> Result<()> {
+        let build_call = |id| Undelete { id, user: user.clone(), directory, entries };
+        let change = self.context.change_file(ChangeKind::Link, directory, build_call);
+        self.trace_file_call("undelete_files", directory, change).await
+    }
+
+    /// Deletes those of `files` from the trash that `user` owns, except for directories that still have trash.
+    pub async fn discard_trash(&self, user: &User, files: Vec<FileId>) -> Result<()> {
+        self.context.change_metadata(|id| DiscardTrash { id, user: user.clone(), files }).await
+    }
+}

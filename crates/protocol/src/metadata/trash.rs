@@ -1,0 +1,65 @@
+//! Removed files that can be recovered.
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{FileId, Timestamp};
+
+use super::{FileKind, Name, RequestId, User};
+
+/// The most files in one [`Undelete`] or [`DiscardTrash`]. Their names fit in an extended attribute.
+pub const MAX_TRASH_BATCH_SIZE: usize = 224;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrashQuery {
+    /// Lists what was removed from this directory, which is in the trash itself.
+    pub removed_directory: Option<FileId>,
+    /// Omits the entries whose name has another [`crate::compute_checksum`].
+    pub name_checksum: Option<u32>,
+    /// The [`TrashPage::next`] of the previous page.
+    pub after: Option<FileId>,
+}
+
+/// Lists a bounded part of the files that lost their last name in `directory`, and that `user` owns or has removed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListTrash {
+    pub user: User,
+    pub directory: FileId,
+    pub query: TrashQuery,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TrashEntry {
+    pub name: Name,
+    pub file: FileId,
+    pub kind: FileKind,
+    pub uid: u32,
+    /// A lower bound until the file is sealed.
+    pub size: u64,
+    pub removal_time: Timestamp,
+    /// The directory has another file with this name.
+    pub is_name_in_use: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TrashPage {
+    pub entries: Vec<TrashEntry>,
+    /// `None` on the last page.
+    pub next: Option<FileId>,
+}
+
+/// Gives each of the files that were removed from `directory` a name there, or else none of them. A directory gets a new
+/// ID, and what was removed from it stays in its trash.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Undelete {
+    pub id: RequestId,
+    pub user: User,
+    pub directory: FileId,
+    pub entries: Vec<(FileId, Name)>,
+}
+
+/// Deletes files from the trash for good. It skips those of other owners, and directories that still have trash.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiscardTrash {
+    pub id: RequestId,
+    pub user: User,
+    pub files: Vec<FileId>,
+}

@@ -1,0 +1,78 @@
+//! The space that the trash takes, and gives up.
+
+use super::*;
+use crate::trash::{ALICE, BOB, create_shared_directory, list_names, write_file};
+
+/// The pool offers 384 MiB with both copies, so the trash takes up to 9.6 MiB of data.
+async fn start_setup() -> (Setup, FileId) {
+    let setup = Setup::start([128; 4]).await;
+    let (_, shared) = create_shared_directory(&setup.cluster).await;
+    (setup, shared)
+}
+
+async fn remove_new_file(setup: &Setup, user: &User, name: &str, size_mib: u64) {
+    let path = format!("/shared/{name}");
+    write_file(&setup.client, user, &path, 1, size_mib * MIB / UNIT).await;
+    setup.client.remove_path(user, &path).await.unwrap();
+    setup.cluster.wait_until_quiescent().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rotating_checkpoints_evict_only_their_owners_trash() {
+    let (setup, shared) = start_setup().await;
+    let available_bytes = setup.get_available_bytes().await;
+    remove_new_file(&setup, BOB, "thesis", 1).await;
+    for index in 0..6 {
+        remove_new_file(&setup, ALICE, &format!("checkpoint-{index}"), 4).await;
+    }
+    remove_new_file(&setup, ALICE, "above-the-limit", 10).await;
+    assert_eq!(list_names(&setup.client, ROOT, shared).await, ["thesis", "checkpoint-4", "checkpoint-5"]);
+    assert_eq!(setup.list_stored_bytes().iter().sum::<u64>(), 2 * 9 * MIB);
+    assert_eq!(setup.get_available_bytes().await, available_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_trash_leaves_a_filling_pool_before_any_refusal() {
+    let (setup, shared) = start_setup().await;
+    let available_bytes = setup.get_available_bytes().await;
+    for index in 0..9 {
+        remove_new_file(&setup, ALICE, &format!("file-{index}"), 1).await;
+    }
+    assert_eq!(list_names(&setup.client, ROOT, shared).await.len(), 9);
+    let file = setup.create_file("large", 4, &[]).await;
+    assert!(write_until_full(&file).await >= available_bytes);
+    assert!(list_names(&setup.client, ROOT, shared).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_trash_yields_to_a_file_whose_own_servers_are_full() {
+    let (setup, shared) = start_setup().await;
+    setup.set_capacities([16, 16, 512, 512]).await;
+    let striping = Striping {
+        placement: Placement { servers: vec![ServerId(0), ServerId(1)], ..Placement::default() },
+        ..Striping::new(UNIT, StripeCount::AtMost(1))
+    };
+    setup.client.set_striping(ROOT, shared, Some(striping)).await.unwrap();
+    remove_new_file(&setup, ALICE, "old", 8).await;
+    assert_eq!(list_names(&setup.client, ROOT, shared).await, ["old"]);
+    let file = setup.create_file("new", 1, &[0, 1]).await;
+    write_records(&file, 12 * MIB).await.unwrap();
+    assert_records(&file, 12 * MIB).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_moves_the_trash_only_if_it_has_a_destination() {
+    let (setup, shared) = start_setup().await;
+    let striping = Striping::new(UNIT, StripeCount::AtMost(4));
+    setup.client.set_striping(ROOT, shared, Some(striping)).await.unwrap();
+    remove_new_file(&setup, ALICE, "file", 1).await;
+    let drain_servers = async |servers: &[u32]| {
+        setup.drain_servers(servers).await;
+        let is_empty = async || servers.iter().all(|&server| setup.list_stored_bytes()[server as usize] == 0);
+        wait_until("the servers are empty", is_empty).await;
+    };
+    drain_servers(&[1]).await;
+    assert_eq!(list_names(&setup.client, ROOT, shared).await, ["file"]);
+    drain_servers(&[2, 3]).await;
+    assert!(list_names(&setup.client, ROOT, shared).await.is_empty());
+}

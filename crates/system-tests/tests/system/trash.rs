@@ -1,0 +1,266 @@
+//! Removed files: their recovery, who may see them, and their end.
+
+use std::time::Duration;
+
+use stripefs_client::*;
+use stripefs_engine::Store;
+use stripefs_metadata::MetadataOptions;
+use stripefs_protocol::metadata::{GetMigrations, QuotaSubject, SetQuota};
+use tokio::time::sleep;
+
+use crate::fixture::*;
+
+pub const ALICE: &User = &User { uid: 1001, gid: 1001, supplementary_groups: Vec::new() };
+pub const BOB: &User = &User { uid: 1002, gid: 1002, supplementary_groups: Vec::new() };
+const CAROL: &User = &User { uid: 1003, gid: 1003, supplementary_groups: Vec::new() };
+
+pub async fn list_entries(client: &Client, user: &User, directory: FileId) -> Vec<TrashEntry> {
+    let page = client.list_trash(user, directory, TrashQuery::default()).await.unwrap();
+    assert_eq!(page.next, None);
+    page.entries
+}
+
+pub async fn list_names(client: &Client, user: &User, directory: FileId) -> Vec<String> {
+    let entries = list_entries(client, user, directory).await;
+    entries.iter().map(|entry| String::from_utf8_lossy(&entry.name.0).into()).collect()
+}
+
+async fn undelete_file(
+    client: &Client,
+    user: &User,
+    directory: FileId,
+    file: FileId,
+    name: &str,
+) -> Result<()> {
+    client.undelete_files(user, directory, vec![(file, name.as_bytes().into())]).await
+}
+
+/// Returns a mount's client, and the directory `/shared`, to which everybody may write.
+pub async fn create_shared_directory(cluster: &Cluster) -> (Client, FileId) {
+    let (client, _) = cluster.start_mount();
+    client.enable_cache();
+    let directory = client.create_path(ROOT, "/shared", 0o777, NewFile::Directory).await.unwrap().file;
+    (client, directory)
+}
+
+pub async fn write_file(client: &Client, user: &User, path: &str, value: u8, unit_count: u64) -> FileId {
+    let file = client.open_path(user, path, &OpenOptions::for_creating(0o644)).await.unwrap();
+    file.write_at(0, create_data(value, unit_count * UNIT)).await.unwrap();
+    file.close().await.unwrap();
+    client.resolve_path(user, path).await.unwrap()
+}
+
+pub async fn read_file(client: &Client, path: &str) -> Vec<(u8, u64)> {
+    let file = client.open_path(ROOT, path, &OpenOptions::for_reading()).await.unwrap();
+    let runs = read_runs(&file).await;
+    file.close().await.unwrap();
+    runs
+}
+
+fn count_stored_bytes(cluster: &Cluster) -> u64 {
+    cluster.disks.iter().map(|disk| disk.get_usage().stored_bytes).sum()
+}
+
+fn assert_refusal<T: std::fmt::Debug>(result: Result<T>, expected: FileError) {
+    assert!(matches!(result, Err(Error::File(error)) if error == expected), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_tree_comes_back_after_a_restart_of_the_leader() {
+    let cluster = Cluster::start().await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    let tree = client.create_path(ALICE, "/shared/tree", 0o750, NewFile::Directory).await.unwrap().file;
+    let label = ExtendedAttributeChange::Set("value".into());
+    client.set_extended_attribute(ALICE, tree, b"user.label", label).await.unwrap();
+    let link = NewFile::SymbolicLink { target: "file".into() };
+    client.create_path(ALICE, "/shared/tree/link", 0o777, link).await.unwrap();
+    let file = write_file(&client, ALICE, "/shared/tree/file", 7, 3).await;
+    for name in ["file", "link"] {
+        client.unlink_file(ALICE, tree, name.as_bytes()).await.unwrap();
+    }
+    client.remove_directory(ALICE, shared, b"tree").await.unwrap();
+    cluster.wait_until_quiescent().await;
+    cluster.restart_metadata();
+    assert_refusal(client.get_attributes(file).await, FileError::StaleHandle);
+    assert_eq!(client.get_capacity().await.unwrap().file_count, 2);
+
+    undelete_file(&client, ALICE, shared, tree, "tree").await.unwrap();
+    let new_tree = client.look_up_name(ALICE, shared, b"tree").await.unwrap();
+    assert_eq!((new_tree.uid, new_tree.mode, new_tree.link_count), (ALICE.uid, 0o750, 2));
+    assert_eq!(client.get_extended_attribute(ALICE, new_tree.file, b"user.label").await.unwrap(), "value");
+    // This must recall the cached absence of the name.
+    assert_refusal(client.look_up_name(ALICE, new_tree.file, b"file").await, FileError::NotFound);
+    let entries = list_entries(&client, ALICE, new_tree.file).await;
+    let entries = entries.into_iter().map(|entry| (entry.file, entry.name)).collect();
+    client.undelete_files(ALICE, new_tree.file, entries).await.unwrap();
+    assert_eq!(read_file(&client, "/shared/tree/link").await, [(7, 3 * UNIT)]);
+    assert_eq!(client.get_capacity().await.unwrap().file_count, 5);
+    assert!(list_names(&client, ROOT, new_tree.file).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undelete_at_any_time_after_the_unlink_keeps_the_file() {
+    let cluster = Cluster::start().await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    let file = write_file(&client, ALICE, "/shared/file", 7, 1).await;
+    for milliseconds in (0..1500).step_by(7) {
+        client.unlink_file(ALICE, shared, b"file").await.unwrap();
+        sleep(Duration::from_millis(milliseconds)).await;
+        undelete_file(&client, ALICE, shared, file, "file").await.unwrap();
+        assert_eq!(read_file(&client, "/shared/file").await, [(7, UNIT)], "{milliseconds} ms");
+    }
+    cluster.wait_until_quiescent().await;
+    assert_eq!(read_file(&client, "/shared/file").await, [(7, UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_file_is_undeleted_with_its_later_writes() {
+    let cluster = Cluster::start().await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    let handle = client.open_path(ALICE, "/shared/log", &OpenOptions::for_creating(0o644)).await.unwrap();
+    client.unlink_file(ALICE, shared, b"log").await.unwrap();
+    sleep_seconds(10).await;
+    let file = list_entries(&client, ALICE, shared).await[0].file;
+    undelete_file(&client, ALICE, shared, file, "log").await.unwrap();
+    handle.write_at(0, create_data(3, UNIT)).await.unwrap();
+    handle.close().await.unwrap();
+    cluster.wait_until_quiescent().await;
+    assert_eq!(read_file(&client, "/shared/log").await, [(3, UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_file_comes_back_under_another_name() {
+    let cluster = Cluster::start().await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    let old_file = write_file(&client, ALICE, "/shared/file", 1, 1).await;
+    write_file(&client, ALICE, "/shared/new", 2, 1).await;
+    client.rename_path(ALICE, "/shared/new", "/shared/file", RenameMode::Replace).await.unwrap();
+    cluster.wait_until_quiescent().await;
+    assert!(list_entries(&client, ALICE, shared).await[0].is_name_in_use);
+    assert_refusal(undelete_file(&client, ALICE, shared, old_file, "file").await, FileError::AlreadyExists);
+    undelete_file(&client, ALICE, shared, old_file, "old").await.unwrap();
+    assert_eq!(read_file(&client, "/shared/old").await, [(1, UNIT)]);
+    assert_eq!(read_file(&client, "/shared/file").await, [(2, UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_released_file_keeps_its_archive_copy_until_it_is_discarded() {
+    let cluster = Cluster::start().await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    let file = write_file(&client, ALICE, "/shared/file", 5, 3).await;
+    let administration = client.get_administration();
+    for action in [ArchiveAction::Archive, ArchiveAction::Release] {
+        let ids = vec![administration.start_archive_action(file, action, None).await.unwrap()];
+        let request = GetMigrations { ids, waits: true };
+        wait_until("it ends", async || {
+            administration.call(request.clone()).await.unwrap()[0].phase.has_ended()
+        })
+        .await;
+    }
+    let has_copy = async || {
+        let totals = administration.get_status().await.unwrap().tier.unwrap().totals;
+        totals.archived_file_count + totals.released_file_count > 0
+    };
+    client.unlink_file(ALICE, shared, b"file").await.unwrap();
+    cluster.wait_until_quiescent().await;
+    assert_eq!((count_stored_bytes(&cluster), has_copy().await), (0, true));
+    undelete_file(&client, ALICE, shared, file, "file").await.unwrap();
+    assert_eq!(read_file(&client, "/shared/file").await, [(5, 3 * UNIT)]);
+
+    client.unlink_file(ALICE, shared, b"file").await.unwrap();
+    cluster.wait_until_quiescent().await;
+    client.discard_trash(ALICE, vec![file]).await.unwrap();
+    cluster.wait_until_quiescent().await;
+    assert_eq!((count_stored_bytes(&cluster), has_copy().await), (0, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_owner_and_the_remover_reach_a_removed_file() {
+    let cluster = Cluster::start().await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    let set_mode = async |user, file, mode| {
+        let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
+        client.set_attributes(user, file, changes, false).await.unwrap();
+    };
+    let file = write_file(&client, ALICE, "/shared/secret", 1, 1).await;
+    set_mode(ALICE, file, 0o4755).await;
+    client.unlink_file(BOB, shared, b"secret").await.unwrap();
+    cluster.wait_until_quiescent().await;
+    for (user, count) in [(ALICE, 1), (BOB, 1), (CAROL, 0), (ROOT, 1)] {
+        assert_eq!(list_entries(&client, user, shared).await.len(), count, "{user:?}");
+    }
+    assert_refusal(undelete_file(&client, CAROL, shared, file, "copy").await, FileError::NotFound);
+    let own = client.create_path(BOB, "/shared/own", 0o700, NewFile::Directory).await.unwrap().file;
+    assert_refusal(undelete_file(&client, BOB, own, file, "copy").await, FileError::NotFound);
+    for user in [BOB, CAROL] {
+        client.discard_trash(user, vec![file]).await.unwrap();
+    }
+    set_mode(ROOT, shared, 0o711).await;
+    assert_refusal(client.list_trash(ALICE, shared, TrashQuery::default()).await, FileError::AccessDenied);
+    assert_refusal(undelete_file(&client, ALICE, shared, file, "secret").await, FileError::AccessDenied);
+    set_mode(ROOT, shared, 0o777).await;
+    undelete_file(&client, BOB, shared, file, "secret").await.unwrap();
+    let attributes = client.get_attributes(file).await.unwrap();
+    assert_eq!((attributes.uid, attributes.mode), (ALICE.uid, 0o755));
+
+    client.remove_directory(BOB, shared, b"own").await.unwrap();
+    let query = TrashQuery { removed_directory: Some(own), ..Default::default() };
+    assert_refusal(client.list_trash(CAROL, shared, query).await, FileError::NotFound);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quota_ignores_the_trash_and_limits_an_undelete() {
+    let cluster = Cluster::start().await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    let subject = QuotaSubject::User(ALICE.uid);
+    let build_call = |id| SetQuota { id, subject, limit_bytes: Some(16 * UNIT), limit_file_count: None };
+    client.get_administration().call_with_id(build_call).await.unwrap();
+    let file = write_file(&client, ALICE, "/shared/first", 1, 10).await;
+    client.unlink_file(ALICE, shared, b"first").await.unwrap();
+    write_file(&client, ALICE, "/shared/second", 2, 10).await;
+    cluster.wait_until_quiescent().await;
+    assert_refusal(undelete_file(&client, ALICE, shared, file, "first").await, FileError::QuotaExceeded);
+    client.unlink_file(ALICE, shared, b"second").await.unwrap();
+    cluster.wait_until_quiescent().await;
+    undelete_file(&client, ALICE, shared, file, "first").await.unwrap();
+    let report = client.get_quotas(ALICE, shared).await.unwrap();
+    let quota = report.quotas.iter().find(|quota| quota.subject == subject).unwrap();
+    assert_eq!((quota.used_bytes, quota.file_count), (10 * UNIT, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_expires_after_the_retention_whatever_the_wall_clock_does() {
+    let options = MetadataOptions { trash_retention: Some(Duration::from_secs(60)), ..Default::default() };
+    let cluster = Cluster::start_with(options, |_, _| {}).await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    for name in ["first", "second"] {
+        write_file(&client, ALICE, &format!("/shared/{name}"), 1, 1).await;
+        client.unlink_file(ALICE, shared, name.as_bytes()).await.unwrap();
+        sleep_seconds(29).await;
+    }
+    cluster.environment.set_wall_offset(365 * 86_400);
+    sleep_seconds(1).await;
+    assert_eq!(list_names(&client, ALICE, shared).await, ["first", "second"]);
+    sleep_seconds(10).await;
+    assert_eq!(list_names(&client, ALICE, shared).await, ["second"]);
+    sleep_seconds(30).await;
+    assert!(list_names(&client, ALICE, shared).await.is_empty());
+    assert_eq!(count_stored_bytes(&cluster), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_all_servers_under_a_new_leader_evicts_nothing() {
+    let cluster = Cluster::start().await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    let file = write_file(&client, ALICE, "/shared/file", 1, 4).await;
+    client.unlink_file(ALICE, shared, b"file").await.unwrap();
+    cluster.wait_until_quiescent().await;
+    let reconnections =
+        Vec::from_iter((1..=SERVER_COUNT).map(|host| cluster.disconnect_server(get_address(host))));
+    sleep_seconds(20).await;
+    cluster.restart_metadata();
+    sleep_seconds(400).await;
+    reconnections.into_iter().for_each(|reconnect| reconnect());
+    undelete_file(&client, ALICE, shared, file, "file").await.unwrap();
+    assert_eq!(read_file(&client, "/shared/file").await, [(1, 4 * UNIT)]);
+}

@@ -1,0 +1,36 @@
+# The trash
+
+**Decision.** A removed file's inode moves into a trash record once nobody has it open. The trash shrinks ahead of the writers, and its retention counts
+the time that leaders have served.
+
+## Problem
+
+After `rm -rf`, a file's replicas and its archive copy were deleted within 3 s. A trash must not cost what a full scratch pool has least of:
+a job that rotates checkpoints there must get its space as soon as before.
+
+## Options
+
+None of the rejected options was built.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where a removed file lives | Its inode is in the trash record. Every request by ID fails as for a deleted file, and quotas drop it without a rule of their own. | A flag in the inode changes a stored struct, and each request would need a check. A hidden directory needs permissions, quota exceptions and `rmdir` rules. |
+| When it gets there | In the batched command that would have deleted it. An unlink writes two more rows. | In the unlink: the file may be open, and an unsealed one has no size yet. |
+| The limit in a full pool | A quarter of the free space, and at most 5%. A file above the limit is deleted at once. | Only 5%, with eviction at a refusal: each rotation in a full pool would wait for an eviction and three heartbeats. No trash above 90%: such pools are common. |
+| What a shortage evicts | All trash of the pool | Only files on the full target. That needs a sum for each owner and target, which every migration would have to update. |
+| A recovered directory | A new ID, with a row that names its old trash | Its old ID. Linux marks a removed directory's inode as dead, and a shell that is still in it keeps that inode. |
+| Who sees an entry | The file's owner, its remover and root | Everybody who may list the directory. A later `chmod` would reveal names that were private. |
+| A backup's trash in a restore | `lost+found` | Keeping it in the trash. No target knows of an undelete, so a recovered file would expire. |
+| Rolling upgrade | Unlinks write records from the finalization on. Mounts of the previous release need no change for that. | |
+
+## What failed
+
+- **Retention by the cluster clock.** The simulator's hosts differ by up to 100 s. In 1 of its first 24 seeds, a leader change stepped the clock forward, and a file was
+  gone after 2.4 s. A wrong year would have emptied the trash. A counter that the leader advances replaced it.
+- **Tests of deletion.** Five of 577 tests in virtual time expected space or copies to go at an unlink. They now empty the trash, and assert the same.
+
+## Hazards that the design covers
+
+- A new leader has no usage of the targets, so a pool seems empty of space. There is no limit until every target has reported.
+- The limit follows the bytes below the headroom, not those of the reachable targets. Otherwise an outage of all servers would evict everything.
+- A copy that waits for space must not abort between the eviction and the deletion. The pool counts as having trash for 3 s after a shortage.
