@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stripefs_layout::{ReplicaId, intersect_ranges, subtract_ranges};
+use stripefs_layout::{DEFAULT_COPY_COUNT, ReplicaId, intersect_ranges, subtract_ranges};
 use stripefs_protocol::coding::ReferenceSlice;
 use stripefs_protocol::history::Data;
 use stripefs_protocol::metadata::Problem;
@@ -40,11 +40,18 @@ pub(crate) struct WriteCheck {
     /// `None` for an append.
     range: Option<Range<u64>>,
     length: u64,
+    growth_bytes: u64,
     /// Those that store a copy of the data.
     members: Vec<Member>,
     /// 1 for inline data.
     data_count: u8,
     has_groups: bool,
+}
+
+/// A budget is in bytes of data that has at least the default count of whole copies. A code stores less for each byte.
+fn compute_coded_charge(length: u64, data_count: u8, fragment_count: usize) -> u64 {
+    let copied_count = u64::from(data_count.max(1)) * u64::from(DEFAULT_COPY_COUNT);
+    (length * fragment_count as u64).div_ceil(copied_count).min(length)
 }
 
 impl Driver {
@@ -62,7 +69,14 @@ impl Driver {
             // An overflow completes an append that was charged already.
             _ => return None,
         };
-        (!self.target.budgets.charge_growth(length, members)).then(|| WriteCheck {
+        let growth_bytes = match operation {
+            Operation::WriteReference { slice, .. } => {
+                compute_coded_charge(length, data_count, slice.reference.fragments.len())
+            }
+            _ => length,
+        };
+        (!self.target.budgets.charge_growth(growth_bytes, members)).then(|| WriteCheck {
+            growth_bytes,
             target: self.target.clone(),
             replica: self.id,
             range: offset.map(|offset| offset..offset + length),
@@ -91,7 +105,7 @@ impl WriteCheck {
             None => SpaceEffect::Growth,
         };
         if effect == SpaceEffect::Growth {
-            let wait = budgets.wait_for_growth(self.length, &self.members);
+            let wait = budgets.wait_for_growth(self.growth_bytes, &self.members);
             return runtime.run_with_timeout(MAX_BUDGET_WAIT, wait).await.unwrap_or(false);
         } else if effect == SpaceEffect::Expansion {
             self.target.run_action(self.replica, None, |driver| driver.map_or((), Driver::report_expansion));
@@ -134,5 +148,16 @@ impl WriteCheck {
             range.start = mapped.end;
         }
         Ok(effect)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_coded_write_is_charged_like_two_copies_of_the_same_stored_size() {
+        let charges = [(4, 5), (2, 4), (1, 3)].map(|(data, total)| compute_coded_charge(800, data, total));
+        assert_eq!(charges, [500, 800, 800]);
     }
 }

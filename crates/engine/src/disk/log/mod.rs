@@ -2,6 +2,7 @@
 
 pub(super) mod batch;
 pub(super) mod blob;
+mod change_queue;
 mod checksums;
 mod flush;
 pub(super) mod pipeline;

@@ -10,12 +10,13 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use stripefs_flow::{Class, FairQueue, Flow, MAX_SMALL_BYTES};
+use stripefs_flow::MAX_SMALL_BYTES;
 use stripefs_layout::{ReplicaId, Sequence};
 use stripefs_replication::Record;
 
 use super::batch::{Operation, Operations, write_watermark};
 use super::blob::{BlobData, compute_blob_size};
+use super::change_queue::ChangeQueue;
 use super::writer::{LogWriter, WrittenBatch};
 use crate::disk::Engine;
 use crate::disk::calibration::MIN_SLOW_FLUSH_DURATION;
@@ -25,7 +26,7 @@ use crate::{Completion, StoreError};
 pub const STAGE_COUNT: usize = 3;
 /// Bounds the batches, and so the segments, that a crash can leave unflushed.
 pub const MAX_WRITTEN_BATCH_COUNT: usize = 64;
-const MAX_BATCH_BYTES: u64 = 2 << 20;
+pub const MAX_BATCH_BYTES: u64 = 2 << 20;
 pub const MAX_BATCH_OPERATION_COUNT: usize = 2048;
 /// The most data that one flush covers, unless the disk's costs demand more.
 const DEFAULT_FLUSH_BYTES: u64 = 32 << 20;
@@ -59,8 +60,7 @@ struct PendingBatch {
 
 #[derive(Default)]
 struct PipelineState {
-    /// Each replica is a flow. The storage server has already admitted the changes by class and client.
-    changes: FairQueue<QueuedOperation, MAX_BATCH_BYTES>,
+    changes: ChangeQueue,
     /// Separate from `changes`, which can wait for the space that these operations release.
     /// Each group goes into one batch, so it is atomic.
     maintenance: VecDeque<(Operations<BlobData>, Completion)>,
@@ -121,6 +121,11 @@ impl PipelineState {
         self.is_batch_requested || !self.maintenance.is_empty() || self.can_take_change(engine)
     }
 
+    /// Returns whether the changes wait for the start of their flush, which writes them replica by replica.
+    fn groups_changes(&self) -> bool {
+        self.last_flush_duration >= MIN_SLOW_FLUSH_DURATION && self.changes.is_mixed()
+    }
+
     fn can_write(&self) -> bool {
         // Early batches grow geometrically, so that their count does not limit a flush.
         let min_early_bytes = (self.written_bytes / 4).clamp(MIN_EARLY_BATCH_BYTES, MAX_BATCH_BYTES);
@@ -128,7 +133,8 @@ impl PipelineState {
             && !self.is_gathering
             && self.written.len() < MAX_WRITTEN_BATCH_COUNT - GATHERED_BATCH_COUNT
             && !self.is_flush_full()
-            && (self.flush_start.is_none() || self.queued_bytes >= min_early_bytes)
+            && (self.flush_start.is_none()
+                || (self.queued_bytes >= min_early_bytes && !self.groups_changes()))
     }
 
     /// Returns whether the caller must wake a thread for a stage that is ready. If not, a thread that is running
@@ -154,6 +160,10 @@ impl PipelineState {
     /// The batch ends early if that keeps it within `overwritable_bytes`.
     fn take_changes(&mut self, engine: &Engine, overwritable_bytes: Option<u64>) -> Vec<QueuedOperation> {
         let max_bytes = MAX_BATCH_BYTES.min(engine.limits.segment_bytes / 4);
+        if self.groups_changes() {
+            let flush_bytes = self.flush_bytes.max(DEFAULT_FLUSH_BYTES);
+            self.changes.group_items(flush_bytes.saturating_sub(self.written_bytes));
+        }
         let mut operations = Vec::new();
         let mut batch_bytes = 0;
         while batch_bytes < max_bytes
@@ -212,7 +222,7 @@ impl Pipeline {
             state.queued_bytes += change.data_bytes;
             state.last_change_time = Some(now);
         }
-        state.changes.push_item(Flow::new(Class::Application, change.replica.0), change.data_bytes, change);
+        state.changes.push_item(change);
         let needs_wakeup = state.can_write() && state.claim_wakeup();
         drop(state);
         if needs_wakeup {
@@ -408,7 +418,7 @@ impl Pipeline {
             && state.has_operations(engine)
         {
             self.run_write_stage(engine, state);
-            if Instant::now() >= deadline {
+            if Instant::now() >= deadline && !state.changes.has_grouped_items() {
                 break;
             }
         }

@@ -16,10 +16,11 @@ use crate::disk::log::segments::get_segment_name;
 
 /// Later segments reuse the holes, so their size becomes that of the disk's requests. This admits a fragment of 128 KiB.
 pub const MIN_FLASH_HOLE_BYTES: u64 = 100 << 10;
-/// A hard disk transfers this in the time of four seeks.
-pub const MIN_ROTATIONAL_HOLE_BYTES: u64 = 8 << 20;
+/// Reusing a hole takes a seek for the write and one for a read. At an occupancy of 3/4, compaction transfers six times
+/// the released bytes instead, which for this size takes longer on any hard disk.
+pub const MIN_ROTATIONAL_HOLE_BYTES: u64 = 1 << 20;
 /// The segments that share the two checkpoints of a round.
-const MAX_ROUND_SEGMENT_COUNT: usize = 16;
+const MAX_ROUND_SEGMENT_COUNT: usize = 64;
 
 struct HolePlan {
     segment: u64,
@@ -56,12 +57,12 @@ impl Engine {
         Ok(is_useful.then_some(HolePlan { segment, holes, live_bytes, remaining_bytes }))
     }
 
-    /// Punches the first of `segments`, up to one that needs compaction, and returns whether that has released space.
+    /// Punches those of the first `segments` that need no compaction, and returns whether that has released space.
     pub fn punch_segments(&self, segments: impl Iterator<Item = u64>) -> io::Result<bool> {
         let index = self.index.get_snapshot();
         let plans = segments
             .take(MAX_ROUND_SEGMENT_COUNT)
-            .map_while(|segment| self.plan_holes(&index, segment).transpose());
+            .filter_map(|segment| self.plan_holes(&index, segment).transpose());
         let plans = plans.collect::<io::Result<Vec<_>>>()?;
         drop(index);
         if plans.is_empty() {
@@ -91,6 +92,7 @@ impl Engine {
         // After a crash the index may count a hole as used, but never the reverse.
         releases.iter().try_for_each(|(_, _, file)| file.flush_data())?;
         self.refresh_file_system_usage()?;
+        self.prewrite_state.lock().last_punch_time = Some(std::time::Instant::now());
         let mut ledger = self.ledger.lock();
         for (segment, released_bytes, _) in releases {
             ledger.changes.usage.record_holes(segment, released_bytes);

@@ -3,7 +3,7 @@
 //! A write needs several disks, so it waits whenever any of them prewrites. All targets therefore prewrite at the same
 //! multiples of the wall clock. See `journal/hard-disk-log.md`.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use std::{io, mem};
 
 use crate::DiskCosts;
@@ -20,6 +20,8 @@ const MAX_BUSY_DURATION: Duration = Duration::from_millis(250);
 const MIN_SLOW_APPEND_COUNT: u64 = 4;
 /// A burst also starts with small flushes, while the clients' windows grow.
 const MIN_LIGHT_PERIOD_COUNT: u64 = 3;
+/// A target that punches holes this often turns its free space over, and zeros would double its writes.
+const MAX_PUNCH_INTERVAL: Duration = Duration::from_secs(30);
 /// Fewer zeros are not worth their two seeks.
 const MIN_PREWRITE_BYTES: u64 = 1 << 20;
 
@@ -73,6 +75,7 @@ pub struct PrewriteState {
     has_fast_append: bool,
     /// The length of the spare segment.
     pub spare_bytes: u64,
+    pub last_punch_time: Option<Instant>,
 }
 
 impl PrewriteState {
@@ -116,7 +119,8 @@ impl Engine {
         let ready_bytes = self.space.lock().get_overwritable_bytes();
         let has_waiting_reads = self.scheduler.is_seek_bound() && self.scheduler.has_waiting_reads();
         let mut state = self.prewrite_state.lock();
-        let load = state.advance_period(costs, has_waiting_reads);
+        let is_punching = state.last_punch_time.is_some_and(|time| time.elapsed() < MAX_PUNCH_INTERVAL);
+        let load = state.advance_period(costs, has_waiting_reads).filter(|_| !is_punching);
         let is_idle = is_idle
             && !has_waiting_reads
             && state.previous_load.flush_count + state.current_load.flush_count == 0;

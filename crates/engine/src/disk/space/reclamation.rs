@@ -48,6 +48,8 @@ pub struct Reclamation {
     read_error_times: BTreeMap<u64, Instant>,
     /// Dead segments wait for room in the pool.
     has_retained_segments: bool,
+    /// The last checkpoint whose segments were searched for holes before space was low.
+    punched_checkpoint: u64,
 }
 
 impl Reclamation {
@@ -58,6 +60,7 @@ impl Reclamation {
             freed: BTreeMap::new(),
             read_error_times: BTreeMap::new(),
             has_retained_segments: false,
+            punched_checkpoint: 0,
         }
     }
 
@@ -245,7 +248,16 @@ impl Engine {
             return Ok(false);
         }
         state.read_error_times.retain(|_, time| time.elapsed() < PAGE_RETRY_INTERVAL);
-        let candidates = index.list_oldest_segments(self.select_max_occupancy(is_idle), |segment| {
+        let max_copy_occupancy = self.select_max_occupancy(is_idle);
+        // Holes cost no copy, so they need not wait until writes do. Only a checkpoint changes the candidates.
+        let space = self.space.lock();
+        let punches_early = !is_idle
+            && space.garbage_bytes > space.get_unreserved_bytes()
+            && mem::replace(&mut state.punched_checkpoint, index.checkpoint.number)
+                != index.checkpoint.number;
+        drop(space);
+        let max_occupancy = if punches_early { MAX_RECLAIMABLE_OCCUPANCY } else { max_copy_occupancy };
+        let mut candidates = index.list_oldest_segments(max_occupancy, |segment| {
             // The data of a file that does not open may return, but not once it was copied as corrupt.
             !state.compacted.contains_key(&segment)
                 && !state.read_error_times.contains_key(&segment)
@@ -264,6 +276,9 @@ impl Engine {
         // An idle target has time to copy, which leaves its free space in one piece.
         if !is_idle && self.punch_segments(ranked.iter().map(|(_, _, segment)| *segment))? {
             return Ok(true);
+        }
+        for keys in [&mut ranked, &mut candidates] {
+            keys.retain(|(occupancy, ..)| *occupancy <= max_copy_occupancy);
         }
         // The emptiest segment may fit a file system that is too full for the best one.
         for &(_, _, segment) in ranked.first().into_iter().chain(candidates.first()) {

@@ -114,3 +114,24 @@ fn data_that_only_an_unlogged_commit_has_replaced_survives_a_crash_after_any_eve
         );
     }
 }
+
+#[test]
+fn holes_are_punched_before_writes_wait_for_space() {
+    let disk = Arc::<SimulatedDisk>::default();
+    disk.lock_state().supports_holes = true;
+    let store = open_store(&disk);
+    write_replicas(&store);
+    apply_change(&store, ReplicaId(0), Change::Delete).unwrap();
+    store.engine.write_checkpoint().unwrap();
+    store.engine.reclaim_space(false).unwrap();
+    assert_eq!(disk.lock_state().hole_count, 0);
+
+    let mut space = store.engine.space.lock();
+    space.log_bytes += space.get_unreserved_bytes() - (1 << 20);
+    space.set_unwritten_bytes(u64::MAX, 8 << 20);
+    assert!(!space.is_low());
+    drop(space);
+    store.engine.reclaim_space(false).unwrap();
+    assert!(disk.lock_state().hole_count > 0 && !has_copies(&disk));
+    check_last_replica(&store);
+}

@@ -61,3 +61,31 @@ fn calibration_measures_slow_flushes_and_leaves_no_file() {
     store.engine.calibrate_disk().unwrap_err();
     assert!(disk.lock_state().image.list_files(SPARE_SEGMENT_NAME).is_empty());
 }
+
+#[test]
+fn interleaved_writes_of_several_replicas_are_logged_in_one_run_each() {
+    let disk = Arc::<SimulatedDisk>::default();
+    let store =
+        DiskStore::start_log(Engine::recover_state(disk.open_directory(), &LARGE_CAPACITY).unwrap()).unwrap();
+    disk.lock_state().flush_duration = MIN_SLOW_FLUSH_DURATION;
+    (0..3).for_each(|replica| create_replica(&store, ReplicaId(replica)));
+    let (gate, started_flush_count) = (disk.flush_gate.write(), disk.lock_state().started_flush_count);
+    store.submit_change(ReplicaId(0), Change::Apply(Record::Fence(Epoch(1))), Box::new(Result::unwrap));
+    wait_until("a flush runs", || disk.lock_state().started_flush_count > started_flush_count);
+    let (length, mut receivers) = (256 << 10, Vec::new());
+    for (sequence, replica) in (1..=8).flat_map(|sequence| (0..3).map(move |replica| (sequence, replica))) {
+        let (completion, receiver) = create_completion();
+        let data = create_payload(sequence, length as usize).into();
+        let change = create_append(sequence, Mutation::Write { offset: sequence * length, data });
+        store.submit_change(ReplicaId(replica), change, completion);
+        receivers.push(receiver);
+    }
+    drop(gate);
+    receivers.iter().for_each(|receiver| receiver.recv().unwrap().unwrap());
+    store.engine.write_checkpoint().unwrap();
+    let mut owners = store.engine.index.get_snapshot().list_blob_owners(0).unwrap();
+    owners.sort_by_key(|owner| owner.blob_offset);
+    assert_eq!(owners.len(), 24);
+    // The first write can precede the arrival of the second.
+    assert!(owners.chunk_by(|left, right| left.replica == right.replica).count() <= 4);
+}
