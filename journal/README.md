@@ -38,6 +38,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Direct writes](direct-writes.md)
 - [The log on hard disks](hard-disk-log.md)
 - [Holes in place of compaction](hole-punching.md)
+- [Aged pools, and drains of full disks](aged-pools.md)
 - [Coded writes](coded-writes.md)
 - [Speed of coded writes and reads](coded-path.md)
 - [CPU time and latency of the default write path](data-path.md)

@@ -35,4 +35,4 @@ Twelve targets on tmpfs with 4+1, single runs beside other load. Each figure cov
 The same pools wrote 1.34 while they filled.
 
 **Wrong guess.** We expected the rate to return with the copies gone. It did not: the servers stayed nearly idle, and the rate followed the pool's free space, which it used up in 1.5 to 2 s.
-We suspect the delay from an `unlink` to the deletion of the shards, and did not isolate it.
+We suspected the delay from an `unlink` to the deletion of the shards, but it was [the growth budget](aged-pools.md#tmpfs). That entry also has the later rules for hard disks.
