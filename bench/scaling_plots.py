@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/operator/scaling.md from the CSV files in bench/results."""
+"""Draws the plots of journal/full-size.md from the CSV files in bench/results."""
 
 import csv
 import math
@@ -82,7 +82,7 @@ def write_plot(name: str, panels: list[list[str]]) -> None:
             *panel,
             "</g>",
         ]
-    (ROOT / "docs" / "operator" / name).write_text("\n".join([*lines, "</svg>\n"]))
+    (ROOT / "journal" / name).write_text("\n".join([*lines, "</svg>\n"]))
 
 
 def main() -> None:

@@ -69,6 +69,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Client caching](client-caching.md)
 - [Waits in series](lease-waits.md)
 - [The control plane at 400 servers and 3,000 clients](control-plane-scale.md)
+- [6,000 clients, 12,000 targets and a billion files](dense-scale.md)
 - [Recovering from the loss of all metadata disks](metadata-recovery.md)
 - [One cluster clock for file times](cluster-clock.md)
 - [A restore decides on positive evidence](restore-decisions.md)

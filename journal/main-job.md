@@ -130,7 +130,7 @@ of `drain` took 6.9 to 17 s in Ceph. CPU time is the whole machine's. Ceph used 
 | A drain keeps 75% of the bandwidth, in runs of 15 s | Disk: `drain-growing` 89%, `drain-small` 112% | Met | |
 | | Disk: `drain` 55%, and 43 to 83% by round | Missed | [A third copy](direct-writes.md#overwrites-during-a-drain) |
 | | tmpfs, in shorter runs: 82 to 85% | Not shown | |
-| A drain keeps 85% on separate machines | 90 to 92% [at 400 servers](../docs/operator/scaling.md#main-job), with an earlier build | Met | |
+| A drain keeps 85% on separate machines | 90 to 92% [at 400 servers](full-size.md#main-job), with an earlier build | Met | |
 | | 58% when 2 of 8 servers with equal link limits drain | Missed | [Six servers carry the load of eight](../docs/operator/performance.md#migration) |
 | Warm reads: 2 x the fastest peer | tmpfs: `wide-strided` 7,237 MiB/s, 4.0 x; `segmented` 6,834, 2.1 x; `small-strided` 2,054, 2.2 x. Disk: `drain-small` 1,827, 2.1 x | Met | |
 | | Disk: `small-strided` 1,685, 1.9 x | Missed | [Wake-ups](write-path.md#small-records-and-single-writers-still-missed) |
