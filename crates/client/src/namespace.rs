@@ -320,15 +320,12 @@ impl Client {
     /// Checks that the user of `first_page` may read it, and returns the permit for [`Self::read_open_directory`].
     #[doc(hidden)]
     pub async fn open_directory(&self, first_page: ReadDirectory) -> Result<Option<OpenPermit>> {
-        let cached_page = self.context.lock_unexpired_cache().and_then(|state| state.find_page(&first_page));
-        match cached_page {
-            Some(page) => Ok(page.permit),
-            None => Ok(self
-                .context
-                .call_metadata(ReadDirectory { max_entry_count: 1, ..first_page })
-                .await?
-                .permit),
-        }
+        // The first read finds this page in the cache, unless the directory is changing and gets no lease.
+        let page = match self.context.find_cached_attributes(first_page.directory) {
+            Some(_) => self.context.read_directory_page(first_page).await?,
+            None => self.context.call_metadata(ReadDirectory { max_entry_count: 1, ..first_page }).await?,
+        };
+        Ok(page.permit)
     }
 
     /// Reads a page with a permit. It is not cached, because its user may have lost the read permission.

@@ -107,6 +107,7 @@ impl Context {
     /// Returns `None` if the change has no use for leases.
     fn suspend_leases(&self, change: &NamespaceChange) -> Option<(ChangeLeasedFiles, Suspension)> {
         let names = change.list_names();
+        self.cache.listings.lock().record_change();
         let recent_files = Vec::from_iter(
             names
                 .iter()

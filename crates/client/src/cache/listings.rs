@@ -15,7 +15,8 @@ const RECENT_LOOKUP_COUNT: u64 = 1024;
 struct ListedPage {
     after: u64,
     entry_count: u32,
-    miss_count: u32,
+    /// The misses that remain until the page is leased.
+    remaining_miss_count: u32,
 }
 
 #[derive(Default)]
@@ -24,6 +25,8 @@ pub(super) struct Listings {
     /// The index of the page, by the hash of a directory and a name.
     page_indexes: FxHashMap<u64, usize>,
     name_count: usize,
+    /// A page has had [`PREFETCH_MISS_COUNT`] misses since this client's last change, so the next one needs only one.
+    is_scanning: bool,
     /// The hash and the file of a recent lookup, by the hash's remainder.
     recent_lookups: FxHashMap<u64, (u64, FileId)>,
 }
@@ -38,6 +41,10 @@ impl Listings {
         self.recent_lookups.insert(hash % RECENT_LOOKUP_COUNT, (hash, file));
     }
 
+    pub(super) fn record_change(&mut self) {
+        self.is_scanning = false;
+    }
+
     pub(super) fn find_recent_file(&self, directory: FileId, name: &[u8]) -> Option<FileId> {
         let hash = hash_name(directory, name);
         self.recent_lookups
@@ -46,8 +53,12 @@ impl Listings {
             .map(|lookup| lookup.1)
     }
 
+    fn get_prefetch_miss_count(&self) -> u32 {
+        if self.is_scanning { 1 } else { PREFETCH_MISS_COUNT }
+    }
+
     pub(super) fn insert_page(&mut self, directory: FileId, after: u64, page: &DirectoryPage) {
-        if page.entries.len() <= PREFETCH_MISS_COUNT as usize {
+        if page.entries.len() <= self.get_prefetch_miss_count() as usize {
             return;
         } else if self.name_count >= MAX_NAME_COUNT {
             *self = Self::default();
@@ -56,7 +67,8 @@ impl Listings {
         let index = self.pages.len();
         self.page_indexes
             .extend(page.entries.iter().map(|entry| (hash_name(directory, &entry.name.0), index)));
-        self.pages.push(ListedPage { after, entry_count: page.entries.len() as u32, miss_count: 0 });
+        let (entry_count, remaining_miss_count) = (page.entries.len() as u32, self.get_prefetch_miss_count());
+        self.pages.push(ListedPage { after, entry_count, remaining_miss_count });
     }
 
     /// Returns the page of `name` if it is now worth leasing.
@@ -67,8 +79,9 @@ impl Listings {
         name: &[u8],
     ) -> Option<ReadDirectory> {
         let page = &mut self.pages[self.page_indexes.remove(&hash_name(directory, name))?];
-        page.miss_count += 1;
-        (page.miss_count == PREFETCH_MISS_COUNT).then(|| ReadDirectory {
+        page.remaining_miss_count = page.remaining_miss_count.checked_sub(1)?;
+        self.is_scanning |= page.remaining_miss_count == 0;
+        (page.remaining_miss_count == 0).then(|| ReadDirectory {
             user: user.clone(),
             directory,
             after: page.after,

@@ -60,6 +60,13 @@ impl CacheState {
 }
 
 impl Cache {
+    /// Releases `file` if it has no handle, which spares the request for a layout that is revoked.
+    pub(crate) fn release_unused_open(&self, file: FileId) {
+        if let Some(cached) = self.lock_state().files.get_mut(&file) {
+            cached.retained_open.take_if(|retained| Arc::strong_count(&retained.file) == 1);
+        }
+    }
+
     /// Releases the files whose retention ends by `time`.
     pub(crate) fn release_retained_opens(&self, time: BootTime) {
         let mut state = self.lock_state();
@@ -81,19 +88,21 @@ impl Context {
     }
 
     /// The caller holds a reference to the file's layout lock. `mask` has no write bit. `attach_file` gets
-    /// the number of the lease that preceded the grant.
+    /// the number of the lease that preceded the grant. `prefetch_data` gets the size of a leased file without cached data,
+    /// if no other open shares the commit for which this one waits.
     pub(crate) async fn open_for_reading(
         self: &Arc<Self>,
         user: &User,
         file: FileId,
         mask: u8,
+        prefetch_data: impl FnOnce(u64),
         attach_file: impl FnOnce(LayoutGrant, GrantTicket, Option<u64>) -> Arc<dyn SharedFile>,
     ) -> Result<Arc<dyn SharedFile>> {
         let session = self.sessions.get_current().map(|session| session.id);
         // Without a quorum a deposed leader can grant the lock, so the list that its successor gets must have it.
         // This precedes the lease check, because the successor's reply empties the cache first.
         let needs_quorum = self.sessions.layout_locks.lock().is_reasserting();
-        let mut lease = None;
+        let (mut lease, mut uncached_size) = (None, None);
         if let Some(state) = self.lock_unexpired_cache()
             && let Some(cached) = state.get_file(file)
         {
@@ -104,6 +113,13 @@ impl Context {
                 return Ok(retained.file.clone());
             }
             lease = state.begin_query(self.runtime.get_boot_time()).zip(Some(cached.lease_number));
+            let data_lease =
+                state.get_lease(file).filter(|lease| !state.extents.has_extents(lease.lease_number));
+            uncached_size = data_lease.map(|lease| lease.size);
+        }
+        let open_token = self.cache.open_token.clone();
+        if let Some(size) = uncached_size.filter(|_| Arc::strong_count(&open_token) == 2) {
+            prefetch_data(size);
         }
         let (start, lease_number) = lease.unzip();
         let holder = start.map(|start| start.holder).filter(|_| !needs_quorum);

@@ -284,6 +284,7 @@ impl Context {
                     self.sessions.record_quota_revision(renewal.quota_revision);
                     self.apply_page_renewal(&renewal, send_time);
                     let revoked_files = self.sessions.layout_locks.lock().apply_renewal(&renewal);
+                    renewal.revocations.iter().for_each(|&(file, _)| self.cache.release_unused_open(file));
                     for (file, generation) in revoked_files {
                         file.upgrade().into_iter().for_each(|file| file.notify_revocation(generation));
                     }

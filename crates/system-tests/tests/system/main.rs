@@ -35,6 +35,7 @@ mod sessions;
 mod shard_syncs;
 mod slow_calls;
 mod slow_disks;
+mod small_files;
 mod space;
 mod status;
 mod trash;
