@@ -6,6 +6,7 @@ mod storage;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -54,11 +55,18 @@ enum Content {
     Stored(Location),
 }
 
+struct Slot {
+    log_id: LogId,
+    content: Content,
+    /// The entry's bytes in a concatenation of the log, so that the size of a range needs no scan.
+    offsets: Range<usize>,
+}
+
 /// The log as it will be once all queued records are written.
 #[derive(Default)]
 struct Index {
     hard_state: HardState,
-    entries: BTreeMap<u64, (LogId, Content)>,
+    entries: BTreeMap<u64, Slot>,
     memberships: BTreeMap<u64, Membership>,
 }
 
@@ -72,7 +80,9 @@ impl Index {
                 }
                 let content =
                     location.map_or_else(|| Content::Cached(Arc::new(entry.clone())), Content::Stored);
-                self.entries.insert(log_id.index, (log_id, content));
+                let start = self.entries.last_key_value().map_or(0, |(_, slot)| slot.offsets.end);
+                let offsets = start..start + content.get_size();
+                self.entries.insert(log_id.index, Slot { log_id, content, offsets });
             }
             Record::Truncate { first_removed_index } => {
                 self.entries.split_off(first_removed_index);
@@ -158,7 +168,7 @@ impl Log {
 
     pub(super) fn get_last_log_id(&self) -> Option<LogId> {
         let index = self.index.lock();
-        index.entries.last_key_value().map(|(_, (log_id, _))| *log_id).or(index.hard_state.last_purged)
+        index.entries.last_key_value().map(|(_, slot)| slot.log_id).or(index.hard_state.last_purged)
     }
 
     pub(super) fn get_last_membership(&self) -> Option<Membership> {
@@ -238,9 +248,9 @@ impl Writer {
         }) {
             self.cached_size -= location.length;
             if let Some(slot) =
-                self.index.lock().entries.get_mut(&log_id.index).filter(|slot| slot.0 == log_id)
+                self.index.lock().entries.get_mut(&log_id.index).filter(|slot| slot.log_id == log_id)
             {
-                slot.1 = Content::Stored(location);
+                slot.content = Content::Stored(location);
             }
         }
     }

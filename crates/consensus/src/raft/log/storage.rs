@@ -8,12 +8,12 @@ use std::time::Instant;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 
-use super::{Content, Log, Record};
+use super::{Content, Log, Record, Slot};
 use crate::decode_value;
 use crate::raft::{BATCH_SIZE, Entry, LogId, Types, Vote};
 
 impl Content {
-    fn get_size(&self) -> usize {
+    pub(super) fn get_size(&self) -> usize {
         match self {
             Self::Cached(entry) => match &entry.payload {
                 EntryPayload::Normal(batch) => batch.0.iter().map(|command| command.len() + 1).sum(),
@@ -43,20 +43,19 @@ impl Log {
     /// Returns the index of the last entry in `range` that is not within the range's last `size_limit` bytes.
     pub(in crate::raft) fn find_excess_entry(&self, range: Range<u64>, size_limit: usize) -> Option<u64> {
         let index = self.index.lock();
-        let mut size = 0;
-        index.entries.range(range.start..range.end.max(range.start)).rev().find_map(
-            |(index, (_, content))| {
-                size += content.get_size();
-                (size > size_limit).then_some(*index)
-            },
-        )
+        let slots = index.entries.range(range.start..range.end.max(range.start));
+        let end = slots.clone().next_back()?.1.offsets.end;
+        let is_excess = |(_, slot): &(&u64, &Slot)| end - slot.offsets.start > size_limit;
+        slots.clone().next().filter(is_excess)?;
+        slots.rev().find(is_excess).map(|(index, _)| *index)
     }
 
     /// Returns the entries in `range`, up to the one that reaches `size_limit`.
     async fn read_entries(&self, range: impl RangeBounds<u64>, size_limit: usize) -> io::Result<Vec<Entry>> {
         let mut contents = Vec::new();
         let mut size = 0;
-        for (index, (_, content)) in self.index.lock().entries.range((range.start_bound(), Bound::Unbounded))
+        for (index, Slot { content, .. }) in
+            self.index.lock().entries.range((range.start_bound(), Bound::Unbounded))
         {
             if !range.contains(index) || size >= size_limit {
                 break;
