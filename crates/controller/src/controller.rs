@@ -25,7 +25,7 @@ use stripefs_runtime::Runtime;
 use tokio::sync::{Notify, SetOnce};
 
 use crate::conditions::ConditionTable;
-use crate::reconciler::Mailbox;
+use crate::reconciler::{IdleFiles, Mailbox};
 use crate::scheduler::drain_progress::DrainMeter;
 use crate::scheduler::pacer::Pacer;
 use crate::scheduler::slots::TargetSlots;
@@ -71,6 +71,7 @@ pub struct Controller {
     pub(crate) cluster: RwLock<ClusterMap>,
     /// One for each file that has a reconciler.
     pub(crate) mailboxes: Mutex<BTreeMap<FileId, Arc<Mailbox>>>,
+    pub(crate) idle_files: Mutex<IdleFiles>,
     pub(crate) append_completions: Mutex<BTreeMap<FileId, crate::requests::appends::AppendCompletion>>,
     /// Each file's part of `ClusterMap::reservations`. Lock it after the cluster map.
     pub(crate) unlinked_files: Mutex<BTreeMap<FileId, crate::requests::unlinked_files::UnlinkedFile>>,
@@ -142,6 +143,7 @@ impl Controller {
                     .with_defect(options.space_defect),
             ),
             mailboxes: Mutex::default(),
+            idle_files: Mutex::default(),
             append_completions: Mutex::default(),
             unlinked_files: Mutex::default(),
             trash: Default::default(),
@@ -212,7 +214,8 @@ impl Controller {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let (controller, task) = (self.clone(), create_task(self.clone()));
+        // Each future that wraps the task would otherwise hold its own copy.
+        let (controller, task) = (self.clone(), Box::pin(create_task(self.clone())));
         self.runtime.spawn(async move { controller.run_while_verified(task).await });
     }
 

@@ -78,15 +78,69 @@ impl Scanner {
 
 /// Resumes the work of earlier leaders, and retries what was impossible or not yet due.
 pub async fn scan_unfinished_work(controller: Arc<Controller>) {
-    let scanner = Scanner::new(controller.clone());
+    controller.spawn_task(run_idle_timers);
+    controller.spawn_task(check_idle_files);
+    let (scanner, reader) = (Scanner::new(controller.clone()), controller.clone());
+    let select_file = move |_: &dyn View, file: &FileId, _: &()| {
+        Ok(Some(*file).filter(|&file| !reader.idle_files.lock().contains_file(file)))
+    };
     let interval = (controller.options.repair_grace_period / 2).clamp(2 * TICK_INTERVAL, SCAN_INTERVAL);
     loop {
         let topology_change = controller.topology_change.notified();
         log_failure(
             "scan unfinished work",
-            scanner.visit_files(PENDING_FILES, (), &mut None, |_, file, ()| Ok(Some(*file))).await,
+            scanner.visit_files(PENDING_FILES, (), &mut None, select_file.clone()).await,
         );
         _ = controller.runtime.run_with_timeout(interval, topology_change).await;
+    }
+}
+
+/// Starts the reconcilers whose timers have expired. Its window bounds their number when many files are closed at once.
+async fn run_idle_timers(controller: Arc<Controller>) {
+    let (scanner, runtime) = (Scanner::new(controller.clone()), &controller.runtime);
+    let timer_signal = controller.idle_files.lock().timer_signal.clone();
+    loop {
+        let now = runtime.get_boot_time();
+        let (due_file, wake_time) = {
+            let mut idle_files = controller.idle_files.lock();
+            (idle_files.take_due_file(now), idle_files.get_next_wake_time())
+        };
+        match (due_file, wake_time) {
+            (Some(file), _) => scanner.visit_file(file).await,
+            (None, Some(time)) => _ = runtime.run_with_timeout(time - now, timer_signal.notified()).await,
+            (None, None) => timer_signal.notified().await,
+        }
+    }
+}
+
+/// Visits all idle files after a change of the cluster. Otherwise it looks only for closes without a notification, such as
+/// those before this term.
+async fn check_idle_files(controller: Arc<Controller>) {
+    let scanner = Scanner::new(controller.clone());
+    let interval = controller.options.seal_delay.max(TICK_INTERVAL);
+    let mut has_cluster_changed = false;
+    loop {
+        let topology_change = controller.topology_change.notified();
+        let has_full_pool = {
+            let cluster = controller.cluster.read();
+            cluster.targets.keys().any(|&target| cluster.is_pool_full(target))
+        };
+        let mut after = None;
+        loop {
+            let page = controller.idle_files.lock().list_files(after, PAGE_SIZE);
+            let Some(&(last_file, _)) = page.last() else { break };
+            after = Some(last_file);
+            for (file, state) in page {
+                if has_cluster_changed
+                    || (state.close_time.is_none() && !controller.locks.has_writers(file))
+                    || (state.next_sweep_time.is_some() && has_full_pool)
+                {
+                    scanner.visit_file(file).await;
+                }
+            }
+            tokio::task::yield_now().await;
+        }
+        has_cluster_changed = controller.runtime.run_with_timeout(interval, topology_change).await.is_ok();
     }
 }
 

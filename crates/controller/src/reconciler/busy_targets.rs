@@ -27,7 +27,7 @@ impl Controller {
     }
 
     /// Changes nothing and returns false if the busy targets no longer have `expected_revision`.
-    pub(super) fn replace_busy_targets(
+    pub(crate) fn replace_busy_targets(
         &self,
         file: FileId,
         targets: BTreeSet<TargetId>,

@@ -133,7 +133,7 @@ impl Reconciler {
             self.is_proposing || !step.changes.is_empty() || self.generation.has_write_demands();
         for (object, needed_generation) in step.record.objects.iter().zip(needed_generations) {
             let ObjectTracker { configure: state, reports, awaits_slots, is_reconfiguring, .. } =
-                &self.objects[&object.id];
+                &*self.objects[&object.id];
             if *awaits_slots || *is_reconfiguring {
                 let members = object.list_members().map(|member| member.target);
                 targets.extend(members.filter(|&target| step.cluster.is_available(target)));

@@ -33,9 +33,13 @@ pub struct AvoidedServer {
 }
 
 impl AvoidedServer {
+    pub fn is_recent(&self, now: BootTime) -> bool {
+        now - self.time < AVOIDANCE_DURATION
+    }
+
     fn applies_to(&self, cluster: &ClusterMap, target: TargetId, now: BootTime) -> bool {
         (cluster.get_server_id(target), cluster.get_registration(target)) == (self.id, self.registration)
-            && now - self.time < AVOIDANCE_DURATION
+            && self.is_recent(now)
     }
 }
 

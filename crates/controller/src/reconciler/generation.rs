@@ -17,10 +17,10 @@ use stripefs_protocol::metadata::{MetadataError, estimate_stored_bytes};
 
 use super::configure::align_to_batch;
 use super::{Reconciler, Step};
-use crate::LayoutLocks;
 use crate::barrier_check::{BarrierCause, check_barrier};
 use crate::barrier_pause::BarrierTimer;
 use crate::conditions::Condition;
+use crate::{ControllerOptions, LayoutLocks};
 
 /// The time that writers get to report that they have closed the file.
 const SEAL_DEMAND_LIFETIME: Duration = Duration::from_millis(250);
@@ -29,10 +29,12 @@ const SEAL_DEMAND_LIFETIME: Duration = Duration::from_millis(250);
 pub struct GenerationState {
     write_ranges: Vec<Range<u64>>,
     /// Since when the unsealed file has had no writer. It keeps moving while there is one.
-    idle_since: Option<BootTime>,
+    pub(super) idle_since: Option<BootTime>,
+    /// When the file is sealed unless it has a writer then. It is not yet part of `Step::wake_time`.
+    pub(super) seal_time: Option<BootTime>,
     had_writers: bool,
     /// Until then the file is sealed as soon as it has no writer.
-    seal_demand_end: BootTime,
+    pub(super) seal_demand_end: BootTime,
     /// A seal with an incomplete primary may have counted the holes as data.
     needs_recount: bool,
     /// Clients may have cached the stored bytes of this generation.
@@ -277,18 +279,24 @@ impl Reconciler {
         }
         let idle_since = *state.idle_since.get_or_insert(step.now);
         // With writers, this polls in case a notification is lost.
-        let delay = step.options.seal_delay.max(TICK_INTERVAL);
+        let seal_time = compute_seal_time(step.options, idle_since);
         let is_demanded = step.now < state.seal_demand_end && !step.has_writers && !state.has_write_demands();
         #[cfg(feature = "fault-injection")]
         if step.options.skips_seal_timer {
             return;
         }
         if !can_seal {
-            step.is_due(step.now + delay);
-        } else if is_demanded || step.is_due(align_to_batch(idle_since + delay)) {
+            step.is_due(step.now + step.options.seal_delay.max(TICK_INTERVAL));
+        } else if is_demanded || step.now >= seal_time {
             step.changes.push(FileChange::BeginSeal);
+        } else {
+            state.seal_time = Some(seal_time);
         }
     }
+}
+
+pub(super) fn compute_seal_time(options: &ControllerOptions, close_time: BootTime) -> BootTime {
+    align_to_batch(close_time + options.seal_delay.max(TICK_INTERVAL))
 }
 
 /// Readers wait for a new generation until every object has committed it.

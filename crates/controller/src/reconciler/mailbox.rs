@@ -121,10 +121,13 @@ impl Controller {
         inbox.demands.extend(demands);
         inbox.last_number += 1;
         let number = inbox.last_number;
+        let idle_state = is_new.then(|| self.idle_files.lock().remove_file(file)).flatten();
         drop((inbox, mailboxes));
         if is_new {
             self.spawn_task(|controller| {
-                ReconcilerTask::new(controller, file, mailbox.clone(), permit).run_until_idle()
+                let mut task = Box::new(ReconcilerTask::new(controller, file, mailbox.clone(), permit));
+                idle_state.inspect(|&state| task.reconciler.restore_idle_state(state));
+                task.run_until_idle()
             });
         } else {
             mailbox.wake_signal.notify_one();

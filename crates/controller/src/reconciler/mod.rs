@@ -21,6 +21,7 @@ mod generation;
 mod health;
 mod hot_file;
 mod hot_shards;
+mod idle_files;
 #[cfg(feature = "fault-injection")]
 mod liveness;
 mod mailbox;
@@ -44,6 +45,7 @@ use std::time::Duration;
 use futures::future::Aborted;
 
 pub use admission::WorkKind;
+pub use idle_files::IdleFiles;
 pub use mailbox::{Demand, Mailbox, Progress};
 use stripefs_controller_state::record::{FileRecord, ObjectRecord};
 use stripefs_layout::{
@@ -153,7 +155,8 @@ struct Reconciler {
     proposal_backoff: Backoff,
     /// When the deferred observations are proposed.
     observation_time: Option<BootTime>,
-    objects: BTreeMap<ObjectId, ObjectTracker>,
+    /// Boxed, because a node of the map has room for eleven values.
+    objects: BTreeMap<ObjectId, Box<ObjectTracker>>,
     generation: generation::GenerationState,
     migration: migration::MigrationState,
     avoided_server: Option<failure_reports::AvoidedServer>,
@@ -175,6 +178,8 @@ struct Reconciler {
     /// Reported links that the task has not yet recorded in the cluster map.
     link_failures: Vec<(TargetId, TargetId)>,
     last_activity: BootTime,
+    /// Set if the last step has found that this can replace the reconciler.
+    idle_state: Option<idle_files::IdleFile>,
 }
 
 impl Reconciler {
@@ -204,6 +209,7 @@ impl Reconciler {
             status: Default::default(),
             link_failures: Vec::new(),
             last_activity: now,
+            idle_state: None,
         }
     }
 
@@ -226,6 +232,7 @@ impl Reconciler {
 
     /// Computes the outputs of `step` from its inputs.
     fn plan_step(&mut self, step: &mut Step) {
+        self.generation.seal_time = None;
         self.update_committed_generation(step);
         self.generation.barriers.extend_pause(step.generation_hold_end);
         if !self.is_proposing && step.is_due(self.proposal_backoff.next_attempt) {
@@ -239,6 +246,8 @@ impl Reconciler {
         self.start_damage_probes(step);
         self.start_archive_job(step);
         step.guard_drained_targets();
+        self.idle_state = self.find_idle_state(step);
+        self.generation.seal_time.inspect(|&time| _ = step.is_due(time));
         #[cfg(feature = "fault-injection")]
         if step.options.checks_liveness {
             self.check_liveness(step);

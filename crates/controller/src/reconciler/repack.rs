@@ -24,6 +24,12 @@ pub struct ExpansionState {
     next_sweep_time: BootTime,
 }
 
+impl ExpansionState {
+    pub fn is_idle(&self) -> bool {
+        !self.is_reported && self.sweep_count == 0
+    }
+}
+
 /// Each sweep causes at most one repack, so one that aborts is not repeated at once.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum GarbageCheck {

@@ -92,7 +92,7 @@ impl ReconcilerTask {
         }
     }
 
-    pub async fn run_until_idle(mut self) {
+    pub async fn run_until_idle(mut self: Box<Self>) {
         let mut completions = Vec::new();
         loop {
             if !self.reconciler.has_waiting_request {
@@ -103,6 +103,7 @@ impl ReconcilerTask {
                     tracing::error!(file = %self.reconciler.file, %error, "cannot reconcile the file");
                 }
                 self.in_flight.clear();
+                self.reconciler.idle_state = None;
                 self.controller.release_reservations(self.reconciler.file);
                 self.controller.replace_busy_targets(self.reconciler.file, Default::default(), None);
                 self.controller.migration_end.notify_waiters();
@@ -110,7 +111,7 @@ impl ReconcilerTask {
             });
             if self.in_flight.is_empty() {
                 self.scan_permit = None;
-                if delay.is_none() && self.try_to_end() {
+                if (delay.is_none() || self.reconciler.idle_state.is_some()) && self.try_to_end() {
                     return;
                 }
             }
@@ -134,6 +135,9 @@ impl ReconcilerTask {
             return false;
         }
         mailboxes.remove(&self.reconciler.file);
+        if let Some(state) = self.reconciler.idle_state {
+            self.controller.idle_files.lock().insert_file(self.reconciler.file, state);
+        }
         drop(mailboxes);
         let progress = &mut self.reconciler.progress;
         (progress.settled_number, progress.has_ended) = (self.reconciler.received_number, true);

@@ -126,6 +126,26 @@ fn unsealed_file_is_sealed_once_it_has_had_no_writers_for_the_seal_delay() {
 }
 
 #[test]
+fn file_that_only_awaits_its_seal_needs_no_reconciler() {
+    let mut fixture = Fixture { has_writers: true, ..Fixture::new() };
+    fixture.record.seal_state = SealState::Unsealed;
+    fixture.run_step(vec![], vec![]);
+    assert_eq!(fixture.reconciler.idle_state.unwrap().close_time, None);
+
+    // The writers get time to answer a reader's demand.
+    let outputs = fixture.run_step(vec![], vec![Demand::Seal]);
+    assert_eq!(fixture.reconciler.idle_state, None);
+    (fixture.now, fixture.has_writers) = (outputs.wake_time.unwrap(), false);
+    let seal_time = fixture.run_step(vec![], vec![]).wake_time.unwrap();
+    let state = fixture.reconciler.idle_state.unwrap();
+
+    (fixture.reconciler, fixture.now) = (Reconciler::new(FILE, 1, seal_time), seal_time);
+    fixture.reconciler.restore_idle_state(state);
+    assert!(matches!(fixture.run_step(vec![], vec![]).changes[..], [FileChange::BeginSeal]));
+    assert_eq!(fixture.reconciler.idle_state, None);
+}
+
+#[test]
 fn write_to_a_pool_without_servers_fails_and_reports_the_pool() {
     let mut fixture = Fixture::new();
     let mut striping = fixture.record.get_striping().into_owned();

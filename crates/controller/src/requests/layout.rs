@@ -295,21 +295,12 @@ impl Controller {
     }
 
     fn wake_reconciler(&self, file: FileId) {
-        self.mailboxes.lock().get(&file).inspect(|mailbox| mailbox.wake_signal.notify_one());
-    }
-
-    /// Starts the delay after which the file is sealed.
-    pub fn notify_last_writer_left(self: &Arc<Self>, file: FileId) {
-        // Every unsealed file has a reconciler, or soon gets one from the scan.
-        if self.mailboxes.lock().contains_key(&file) {
-            self.submit_demands(file, [Demand::LastWriterLeft], None);
-        }
-    }
-
-    /// Seals the file without the delay, if it has no writer now or within a short time.
-    pub fn request_seal(self: &Arc<Self>, file: FileId) {
-        if self.mailboxes.lock().contains_key(&file) {
-            self.submit_demands(file, [Demand::Seal], None);
+        let mailboxes = self.mailboxes.lock();
+        mailboxes.get(&file).inspect(|mailbox| mailbox.wake_signal.notify_one());
+        let idle_state = self.idle_files.lock().remove_file(file);
+        drop(mailboxes);
+        if idle_state.is_some_and(|state| state.next_sweep_time.is_some()) {
+            self.replace_busy_targets(file, BTreeSet::new(), None);
         }
     }
 }
