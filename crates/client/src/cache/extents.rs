@@ -81,10 +81,6 @@ impl ExtentCache {
         }
     }
 
-    pub(super) fn has_extents(&self, lease_number: u64) -> bool {
-        self.entries.range((lease_number, 0)..=(lease_number, u64::MAX)).next().is_some()
-    }
-
     pub(crate) fn remove_extent(&mut self, lease_number: u64, extent: &Extent) {
         self.remove_entry((lease_number, extent.range.end));
     }

@@ -12,8 +12,8 @@ mod queries;
 mod references;
 
 use std::collections::VecDeque;
+use std::sync::Weak;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use extents::ExtentCache;
@@ -37,8 +37,6 @@ pub(crate) struct Cache {
     expired_use: Notify,
     state: Mutex<CacheState>,
     listings: Mutex<Listings>,
-    /// Each open for reading that waits for the leader has a clone.
-    open_token: Arc<()>,
 }
 
 #[derive(Default)]

@@ -88,21 +88,19 @@ impl Context {
     }
 
     /// The caller holds a reference to the file's layout lock. `mask` has no write bit. `attach_file` gets
-    /// the number of the lease that preceded the grant. `prefetch_data` gets the size of a leased file without cached data,
-    /// if no other open shares the commit for which this one waits.
+    /// the number of the lease that preceded the grant.
     pub(crate) async fn open_for_reading(
         self: &Arc<Self>,
         user: &User,
         file: FileId,
         mask: u8,
-        prefetch_data: impl FnOnce(u64),
         attach_file: impl FnOnce(LayoutGrant, GrantTicket, Option<u64>) -> Arc<dyn SharedFile>,
     ) -> Result<Arc<dyn SharedFile>> {
         let session = self.sessions.get_current().map(|session| session.id);
         // Without a quorum a deposed leader can grant the lock, so the list that its successor gets must have it.
         // This precedes the lease check, because the successor's reply empties the cache first.
         let needs_quorum = self.sessions.layout_locks.lock().is_reasserting();
-        let (mut lease, mut uncached_size) = (None, None);
+        let mut lease = None;
         if let Some(state) = self.lock_unexpired_cache()
             && let Some(cached) = state.get_file(file)
         {
@@ -113,13 +111,6 @@ impl Context {
                 return Ok(retained.file.clone());
             }
             lease = state.begin_query(self.runtime.get_boot_time()).zip(Some(cached.lease_number));
-            let data_lease =
-                state.get_lease(file).filter(|lease| !state.extents.has_extents(lease.lease_number));
-            uncached_size = data_lease.map(|lease| lease.size);
-        }
-        let open_token = self.cache.open_token.clone();
-        if let Some(size) = uncached_size.filter(|_| Arc::strong_count(&open_token) == 2) {
-            prefetch_data(size);
         }
         let (start, lease_number) = lease.unzip();
         let holder = start.map(|start| start.holder).filter(|_| !needs_quorum);

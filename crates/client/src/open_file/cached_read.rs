@@ -12,7 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use stripefs_coding::ByteChain;
 use stripefs_flow::Backoff;
-use stripefs_layout::{BootTime, FileId, Generation};
+use stripefs_layout::{BootTime, Generation};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{DelayCause, LeaseQuery, RequestSeal};
 use stripefs_rpc::batch_sends;
@@ -21,7 +21,6 @@ use super::leased_references::{MAX_SMALL_READ_SIZE, PageRequests};
 use super::read_pattern::{BLOCK_SIZE, MAX_EXTENT_SIZE, PAGE_SIZE, Prediction, ReadPattern};
 use super::{OpenFile, ReadSource};
 use crate::cache::{Extent, FetchKind, FileLease};
-use crate::context::Context;
 use crate::slow_calls::Wait;
 use crate::{Error, Result};
 
@@ -31,8 +30,6 @@ const SMALL_READ_SIZE: u64 = 16 << 10;
 const SMALL_FILE_SIZE: u64 = 4 << 20;
 /// A longer read is parallel by itself, and would evict much of the cache.
 const MAX_CACHED_READ_SIZE: u64 = 16 << 20;
-/// Ends a prefetch that may have no reader. A reader then fetches the data itself.
-const PREFETCH_TIMEOUT: Duration = Duration::from_millis(250);
 const LEASE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 /// The number of small, consecutive or repeated reads of an unsealed file after which a seal is worth its cost.
 const SEAL_REQUEST_READ_COUNT: u32 = 8;
@@ -93,26 +90,6 @@ impl Drop for Fetch {
 }
 
 impl OpenFile {
-    /// Starts to read a leased file of one block into the cache, while its open waits for a commit.
-    pub(super) fn prefetch_small_file(context: &Arc<Context>, file: FileId, size: u64) {
-        if !(1..=BLOCK_SIZE).contains(&size) {
-            return;
-        }
-        let (runtime, context) = (context.runtime.clone(), context.clone());
-        runtime.spawn(async move {
-            let prefetch = async {
-                let file = Self::fetch_for_query(&context, file).await.ok()?;
-                let view = file.get_view();
-                // An open must not use the archive tier.
-                (view.is_sealed && !view.is_released && view.backed_bytes == 0).then_some(())?;
-                let (_, _, fetch) = file.find_extents(&(0..size), &Prediction::default())?;
-                fetch?.fill_extent().await;
-                Some(())
-            };
-            _ = context.runtime.run_with_timeout(PREFETCH_TIMEOUT, prefetch).await;
-        });
-    }
-
     /// Returns `None` if the cache cannot answer.
     pub(crate) async fn read_through_cache(
         self: &Arc<Self>,

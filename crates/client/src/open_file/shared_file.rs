@@ -61,7 +61,6 @@ impl OpenFile {
             open_file.set_read_source(read_source);
             open_file as Arc<dyn SharedFile>
         };
-        let prefetch_data = |size| Self::prefetch_small_file(context, file, size);
-        context.open_for_reading(user, file, mask, prefetch_data, attach_file).await.map(downcast_file)
+        context.open_for_reading(user, file, mask, attach_file).await.map(downcast_file)
     }
 }

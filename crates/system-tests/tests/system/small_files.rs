@@ -2,12 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 
 use stripefs_client::*;
 use stripefs_protocol::metadata::MetadataRequest;
-use stripefs_protocol::storage::StorageRequest;
-use tokio::time::Instant;
 
 use crate::cache::{count_requests, start_clients};
 use crate::fixture::*;
@@ -62,32 +59,6 @@ async fn the_seal_of_a_closed_file_needs_no_request_from_its_creator() {
     sleep_seconds(8).await;
     assert!(is_sealed(&observer, "small").await);
     assert_eq!(request_count.load(Ordering::Relaxed), 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_small_file_is_read_while_its_open_waits_for_the_commit() {
-    const LATENCY: Duration = Duration::from_millis(20);
-    let cluster = Cluster::start().await;
-    let (writer, reader, link) = start_clients(&cluster).await;
-    create_small_file(&writer, "/small").await.close().await.unwrap();
-    // A cache that is unused for longer would let its leases expire.
-    reader.get_attributes(FileId::ROOT).await.unwrap();
-    sleep_seconds(7).await;
-    let id = reader.stat_path(ROOT, "/small").await.unwrap().file;
-    link.set_interceptor(|request| match request {
-        Request::Storage(StorageRequest::Read(_)) | Request::Metadata(MetadataRequest::Namespace(_)) => {
-            Fault::DelayReply(LATENCY)
-        }
-        _ => Fault::None,
-    });
-    let start_time = Instant::now();
-    let file = reader.open_file(ROOT, id, 4).await.unwrap();
-    assert_eq!(file.read_at(0, 4096).await.unwrap(), create_data(1, FILE_SIZE));
-    assert!(start_time.elapsed() < 2 * LATENCY, "{:?}", start_time.elapsed());
-
-    let writable_file = writer.open_file(ROOT, id, 2).await.unwrap();
-    writable_file.write_at(0, create_data(2, FILE_SIZE)).await.unwrap();
-    assert_eq!(file.read_at(0, 4096).await.unwrap(), create_data(2, FILE_SIZE));
 }
 
 #[tokio::test(start_paused = true)]
