@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::stream::FuturesOrdered;
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::errors::{ClientWriteError, ForwardReason};
 use openraft::raft::WriteOption;
@@ -30,8 +29,6 @@ const OWN_DISK_TIMEOUT: Duration = Duration::from_secs(2);
 /// from the others.
 const ABSTENTION_DURATION: Duration = Duration::from_millis(2500);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(25);
-/// One entry is replicated while the previous one is applied.
-const PIPELINE_DEPTH: usize = 2;
 /// Further proposals wait with their callers, and are withdrawn if those are dropped.
 const MAX_QUEUED_PROPOSAL_COUNT: usize = 8192;
 
@@ -208,87 +205,36 @@ impl Replica {
     }
 }
 
-/// The commands of one entry, and the senders of their replies.
-#[derive(Default)]
-struct Batch {
-    commands: Vec<Bytes>,
-    senders: Vec<oneshot::Sender<Vec<u8>>>,
-}
-
-enum WriteOutcome {
-    Applied(Vec<Vec<u8>>),
-    /// The entry was not appended, and the quorum may yet answer within `QUORUM_TIMEOUT`.
-    LeaseExpired,
-    Failed,
-}
-
-fn collect_batch(first: Proposal, proposals: &mut mpsc::Receiver<Proposal>) -> Batch {
-    let (mut batch, mut size, mut next) = (Batch::default(), 0, Some(first));
-    while let Some(proposal) = next {
-        size += proposal.command.len() + 1;
-        batch.commands.push(proposal.command);
-        batch.senders.push(proposal.reply);
-        next = if size < BATCH_SIZE { proposals.try_recv().ok() } else { None };
-    }
-    batch
-}
-
-/// Hands `batch` to openraft, and returns a future for its outcome.
-async fn submit_batch(
-    raft: &Raft,
-    leader_id: LeaderId,
-    batch: Batch,
-) -> Option<impl Future<Output = (Batch, WriteOutcome)> + use<>> {
-    let (entry, option) = (CommandBatch(batch.commands.clone()), WriteOption::expect_leader(leader_id));
-    let mut results = raft.client_write_many([entry], option).await.ok()?;
-    Some(async move {
-        let outcome = match results.next().await {
-            Some(Ok(Ok(written))) => WriteOutcome::Applied(written.response),
-            Some(Ok(Err(ClientWriteError::ForwardToLeader(error))))
-                if error.reason == ForwardReason::LeaseExpired =>
-            {
-                WriteOutcome::LeaseExpired
-            }
-            _ => WriteOutcome::Failed,
-        };
-        (batch, outcome)
-    })
-}
-
-/// Commits the proposals in their order. Those that arrive while the pipeline is full share an entry.
+/// Keeps one entry in flight, so that a lone proposal never waits and concurrent ones share an entry.
 async fn commit_proposals(
     raft: &Raft,
     leader_id: LeaderId,
     mut proposals: mpsc::Receiver<Proposal>,
 ) -> Option<()> {
-    let mut pipeline = FuturesOrdered::new();
     loop {
-        let (batch, outcome): (Batch, WriteOutcome) = tokio::select! {
-            biased;
-            Some(result) = pipeline.next() => result,
-            first = proposals.recv(), if pipeline.len() < PIPELINE_DEPTH => {
-                pipeline.push_back(submit_batch(raft, leader_id, collect_batch(first?, &mut proposals)).await?);
-                continue;
+        let (mut commands, mut senders, mut size) = (Vec::new(), Vec::new(), 0);
+        let mut next = Some(proposals.recv().await?);
+        while let Some(proposal) = next {
+            size += proposal.command.len() + 1;
+            commands.push(proposal.command);
+            senders.push(proposal.reply);
+            next = if size < BATCH_SIZE { proposals.try_recv().ok() } else { None };
+        }
+        let replies = loop {
+            let option = WriteOption::expect_leader(leader_id);
+            let mut results = raft.client_write_many([CommandBatch(commands.clone())], option).await.ok()?;
+            match results.next().await?.ok()? {
+                Ok(written) => break written.response,
+                // The entry was not appended, and the quorum may yet answer within `QUORUM_TIMEOUT`.
+                Err(ClientWriteError::ForwardToLeader(error))
+                    if error.reason == ForwardReason::LeaseExpired =>
+                {
+                    sleep(POLL_INTERVAL).await;
+                }
+                Err(_) => return None,
             }
         };
-        match outcome {
-            WriteOutcome::Applied(replies) => {
-                batch.senders.into_iter().zip(replies).for_each(|(sender, reply)| drop(sender.send(reply)));
-            }
-            WriteOutcome::LeaseExpired => {
-                let mut refused_batches = vec![batch];
-                while let Some((batch, outcome)) = pipeline.next().await {
-                    // A retry must not follow a later entry.
-                    matches!(outcome, WriteOutcome::LeaseExpired).then_some(())?;
-                    refused_batches.push(batch);
-                }
-                sleep(POLL_INTERVAL).await;
-                for batch in refused_batches {
-                    pipeline.push_back(submit_batch(raft, leader_id, batch).await?);
-                }
-            }
-            WriteOutcome::Failed => return None,
-        }
+        senders.into_iter().zip(replies).for_each(|(sender, reply)| drop(sender.send(reply)));
     }
 }
 
