@@ -66,6 +66,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Namespace and sessions](namespace-and-sessions.md)
 - [ESTALE for a name that always exists](replaced-files.md)
 - [Programs with many small files](small-files.md)
+- [The leader's cost of a small file](small-file-cost.md)
 - [Client caching](client-caching.md)
 - [Waits in series](lease-waits.md)
 - [The control plane at 400 servers and 3,000 clients](control-plane-scale.md)
