@@ -20,11 +20,21 @@ use crate::{Credit, CreditPool, Flow, MAX_SMALL_BYTES, Window};
 struct QueueTarget {
     delay: Duration,
     size: u64,
+    /// A smaller delay that persists with a small window still counts as a queue. A node that took other nodes' queues for a
+    /// part of its base time would displace those nodes.
+    min_base_increase: Duration,
 }
 
 /// Equal sizes give the senders to one peer equal rates. With a delay alone, those with a noisier path would starve.
-const PEER_TARGET: QueueTarget = QueueTarget { delay: Duration::from_millis(5), size: 128 * KIB };
-const TOTAL_TARGET: QueueTarget = QueueTarget { delay: Duration::from_millis(30), size: 0 };
+const PEER_TARGET: QueueTarget =
+    QueueTarget { delay: Duration::from_millis(5), size: 128 * KIB, min_base_increase: Duration::ZERO };
+/// This window also sees the queues of saturated peers, so it needs a size for the same reason. See `journal/unequal-clients.md`.
+const TOTAL_TARGET: QueueTarget =
+    QueueTarget { delay: Duration::from_millis(10), size: 320 * KIB, min_base_increase: MAX_SHORT_PATH_TIME };
+/// On a longer path, a transfer waits whole round trips for TCP's own window, which grows only while it is used. That is no
+/// queue, so the target delay rises by [`LONG_PATH_FACTOR`] times the excess.
+const MAX_SHORT_PATH_TIME: Duration = Duration::from_millis(50);
+const LONG_PATH_FACTOR: u32 = 3;
 const INITIAL_WINDOW_BYTES: u64 = 2 * MIB;
 /// A queue counts as empty below the target delay divided by this.
 const EMPTY_QUEUE_DIVISOR: u32 = 4;
@@ -97,16 +107,21 @@ impl PathCredit {
         let mut timing = self.path.timing.lock();
         let duration = duration.min(timing.get_credit_lifetime());
         timing.mean_duration = (timing.mean_duration * HISTORY_WEIGHT + duration) / (HISTORY_WEIGHT + 1);
-        timing
-            .base_time
-            .take_if(|time| network_time < *time || in_flight_bytes <= size + target.size * 3 / 2);
-        let delay = network_time - *timing.base_time.get_or_insert(network_time);
+        let is_small = in_flight_bytes <= size + target.size * 3 / 2;
+        timing.base_time.take_if(|time| {
+            network_time < *time
+                || in_flight_bytes <= size
+                || (is_small && network_time - *time >= target.min_base_increase)
+        });
+        let base_time = *timing.base_time.get_or_insert(network_time);
+        let delay = network_time - base_time;
+        let target_delay = target.delay + base_time.saturating_sub(MAX_SHORT_PATH_TIME) * LONG_PATH_FACTOR;
         drop(timing);
         // Only the part of the window that is queued changes. Scaling all of it would oscillate on a long round trip.
-        let factor = if delay < target.delay / EMPTY_QUEUE_DIVISOR {
+        let factor = if delay < target_delay / EMPTY_QUEUE_DIVISOR {
             MAX_GROWTH_FACTOR
         } else {
-            (duration.saturating_sub(delay) + target.delay).div_duration_f64(duration.max(delay))
+            (duration.saturating_sub(delay) + target_delay).div_duration_f64(duration.max(delay))
                 + target.size as f64 / in_flight_bytes as f64
         };
         self.path.pool.record_sample(self.sample, target.delay.div_f64(factor.min(MAX_GROWTH_FACTOR)));
@@ -273,6 +288,42 @@ mod tests {
             let (utilization, delay) = measure_link(before, after).await;
             assert!(utilization > 0.9 && delay.as_millis() < 50, "{after:?}: {utilization}, {delay:?}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn clients_that_start_in_turn_get_similar_parts_of_saturated_servers() {
+        let conditions = Conditions { rate: 12 * MIB, size: 128 * KIB, ..SLOW_LINK };
+        let create_link =
+            || Link { conditions, idle_time: Instant::now(), served_bytes: 0, delays: Vec::new() };
+        let links = Arc::new([(); 8].map(|()| Mutex::new(create_link())));
+        let (counts, mut senders) = (Arc::new(Mutex::new([0; 6])), tokio::task::JoinSet::new());
+        for client in 0..6 {
+            let credits = Arc::new(LinkCredits::new(Runtime::new(VirtualEnvironment::new())));
+            for port in (0..8).cycle().take(384) {
+                let (credits, links, counts) = (credits.clone(), links.clone(), counts.clone());
+                senders.spawn(async move {
+                    let (address, flow) = (([127, 0, 0, 1], port).into(), Flow::for_client(0, 0));
+                    loop {
+                        let (sender, receiver) = tokio::sync::oneshot::channel();
+                        credits.admit_transfer(address, flow, conditions.size, |credit| {
+                            drop(sender.send(credit))
+                        });
+                        send_data(&links[usize::from(port)], port, receiver.await.unwrap()).await;
+                        counts.lock()[client] += 1;
+                    }
+                });
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+        sleep(Duration::from_secs(4)).await;
+        *counts.lock() = [0; 6];
+        sleep(Duration::from_secs(10)).await;
+        let mut counts = *counts.lock();
+        counts.sort();
+        assert!(
+            2 * counts[0] > counts[5] && counts.iter().sum::<u64>() > 7680 * 9 / 10,
+            "counts = {counts:?}"
+        );
     }
 
     #[tokio::test(start_paused = true)]
