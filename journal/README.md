@@ -53,6 +53,8 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Flow control](flow-control.md)
 - [I/O classes](io-classes.md)
+- [Clients got unequal parts of saturated links](unequal-clients.md)
+- [Shares and limits of jobs](job-limits.md)
 - [One rule for slow targets](slow-targets.md)
 - [Slow and saturated disks](slow-disks.md)
 - [A slow link that drops packets](lossy-links.md)

@@ -1,6 +1,6 @@
 # Writes of a saturated client stall when its link becomes slow
 
-**Not fixed.** No fix was tried.
+**Not fixed.** With [other targets for the link windows](../unequal-clients.md#open), the case still took 5.1 and 5.9 s.
 
 **Found by.** [The fault audit](../fault-audit.md#three-runs-with-saturation), finding 34.
 
