@@ -192,6 +192,11 @@ fn count_groups(shard_count: usize, stripe_count: usize, target_count: usize) ->
     (min_count..=target_count).find(is_even).unwrap_or(min_count)
 }
 
+fn get_max_stripe_count(record: &FileRecord) -> usize {
+    let striping = record.get_striping();
+    striping.components.iter().map(|component| component.stripe_count.get_limit() as usize).max().unwrap_or(1)
+}
+
 /// Returns the number of shards in a group, and the number of groups that a large file gets. `wide_count` is from
 /// [`compute_wide_shard_count`].
 fn choose_shape(
@@ -201,12 +206,10 @@ fn choose_shape(
     wide_count: Option<usize>,
 ) -> (usize, usize) {
     let shard_count = spread.domain_count.clamp(geometry.get_fragment_count(), geometry.get_shard_count());
-    let stripe_count =
-        record.get_striping().components.iter().map(|component| component.stripe_count.get_limit()).max();
     if spread.domain_count < shard_count {
         return (shard_count, 0);
     }
-    let group_count = count_groups(shard_count, stripe_count.unwrap_or(1) as usize, spread.target_count);
+    let group_count = count_groups(shard_count, get_max_stripe_count(record), spread.target_count);
     (shard_count, group_count.max(wide_count.unwrap_or(0).min(spread.target_count) / shard_count))
 }
 
@@ -238,8 +241,15 @@ pub(crate) fn plan_missing_groups(
         .include_full_pools(data_bytes > 0);
     // But a shard on one whose repair has begun would cause the next repair or repack at once.
     let is_usable = |target| candidates.is_listed(target) && !cluster.needs_repair(target);
-    let spread = cluster.compute_spread(candidates.list_targets(0).filter(|&target| is_usable(target)));
     let wide_count = compute_wide_shard_count(cluster, record, writer_count, data_bytes);
+    let compute_spread = |limit| {
+        cluster.compute_spread(candidates.list_targets(0).filter(|&target| is_usable(target)).take(limit))
+    };
+    // Further targets would not change the shape, so its cost does not grow with the cluster.
+    let limit = get_max_stripe_count(record).max(wide_count.unwrap_or(0)) + SEARCH_WIDTH;
+    let spread = Some(compute_spread(limit))
+        .filter(|spread| spread.domain_count >= geometry.get_shard_count())
+        .unwrap_or_else(|| compute_spread(usize::MAX));
     let (shard_count, max_group_count) = choose_shape(record, geometry, spread, wide_count);
     let is_large = file_size > cluster.coding.get_single_group_length(record, writer_count);
     let group_count = if is_large { max_group_count.max(1) } else { 1 };

@@ -186,7 +186,7 @@ pub struct LocateFragments {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListReferences {
     pub access: ObjectAccess,
-    /// Omits the references without a fragment on this shard.
+    /// Omits the references without a fragment on this shard, and perhaps those at or above its fence.
     pub shard: Option<ShardId>,
     pub offset: u64,
 }

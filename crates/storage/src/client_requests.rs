@@ -22,7 +22,7 @@ use crate::backing::complete_map;
 use crate::client_read::ClientRead;
 use crate::driver::Driver;
 use crate::holes::list_holes;
-use crate::references::list_references;
+use crate::references::{list_references, list_shard_references};
 use crate::target::Target;
 use crate::uncommitted::UncommittedState;
 
@@ -306,8 +306,13 @@ impl Token {
                         responder.respond::<MapObject>(map_data(target, replica, *call, uncommitted).await)
                     })
                 }
-                (Continuation::ListReferences(offset, shard), _) => {
-                    responder.respond::<ListReferences>(list_references(&target, replica, offset, shard))
+                (Continuation::ListReferences(offset, shard), Reply::Readable { attributes, .. }) => {
+                    responder.respond::<ListReferences>(match shard {
+                        Some(shard) => {
+                            list_shard_references(&target, (replica, attributes.generation), shard, offset)
+                        }
+                        None => list_references(&target, replica, offset),
+                    })
                 }
                 (_, Reply::Readable { attributes, .. }) => {
                     let result = get_info().map(|info| StatResponse {

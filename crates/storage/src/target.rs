@@ -87,6 +87,7 @@ pub(crate) struct Target {
     pub corrupt_fragments: CorruptFragments,
     pub dead_parts: DeadParts,
     pub syncs: SyncTable,
+    pub listings: crate::references::ListingTable,
     pub link_checks: LinkChecks,
     pub write_meter: SpeedMeter,
     pub read_meter: SpeedMeter,
@@ -121,6 +122,7 @@ impl Target {
             corrupt_fragments: CorruptFragments::default(),
             dead_parts: DeadParts::default(),
             syncs: SyncTable::default(),
+            listings: Default::default(),
             link_checks: LinkChecks::default(),
             write_meter: SpeedMeter::new(WRITE_BACKLOG_THRESHOLD),
             version_indexes: Arc::default(),
@@ -433,6 +435,7 @@ impl Target {
             self.read_meter.record_seeks(self.store.take_seek_count());
             self.repairs.expire_reservations(now);
             self.syncs.discard_abandoned_syncs(now);
+            self.listings.discard_unused_indexes(now);
             let mut idle_timeout = self.node.options.idle_timeout;
             if self.table.read().slots.len() > LOADED_REPLICA_HIGH_WATERMARK {
                 idle_timeout = idle_timeout.min(HIGH_WATERMARK_IDLE_TIMEOUT);

@@ -118,7 +118,6 @@ impl ShardTracker {
 impl ShardState {
     /// Forgets what was learned about syncs that were replaced.
     pub fn track_syncs(&mut self, record: &FileRecord) {
-        self.trackers.retain(|&id, _| record.find_shard(id).is_some());
         for (_, shard) in record.list_shards() {
             let id = SyncId { location: shard.location.replica, fence: shard.fence, epoch: shard.epoch };
             let tracker = self.trackers.entry(shard.id).or_default();
@@ -131,6 +130,9 @@ impl ShardState {
                 }
             }
             tracker.has_lost_ranges &= shard.sync.is_some();
+        }
+        if self.trackers.len() > record.list_shards().count() {
+            self.trackers.retain(|&id, _| record.find_shard(id).is_some());
         }
     }
 
@@ -178,7 +180,7 @@ impl Reconciler {
                 && !is_migrating(step, group, shard)
                 && cluster.is_reachable(shard.location.target)
                 && (tracker.call_time.is_some() || now >= tracker.backoff.next_attempt)
-                && !self.list_listable_objects(record, group, tracker).is_empty()
+                && self.list_listable_objects(record, group, tracker).next().is_some()
         };
         let (repairs, sweeps): (Vec<_>, Vec<_>) = record
             .list_live_shards()
@@ -200,12 +202,12 @@ impl Reconciler {
     }
 
     /// Returns the unsynced objects whose primaries can list their references.
-    fn list_listable_objects(
-        &self,
-        record: &FileRecord,
+    fn list_listable_objects<'a>(
+        &'a self,
+        record: &'a FileRecord,
         group: &GroupRecord,
-        tracker: &ShardTracker,
-    ) -> Vec<ObjectId> {
+        tracker: &'a ShardTracker,
+    ) -> impl Iterator<Item = ObjectId> + use<'a> {
         let objects = record.list_referring_objects(group).filter(|object| {
             let committed = self.objects[&object.id].configure.get_committed_generation();
             !tracker.synced_objects.contains(&object.id)
@@ -215,7 +217,7 @@ impl Reconciler {
                 && (committed.max(record.confirmed_generation) >= record.generation
                     || CodingDefect::ListBeforeFence.is_injected())
         });
-        objects.map(|object| object.id).collect()
+        objects.map(|object| object.id)
     }
 
     pub(super) fn start_sync_calls(&mut self, step: &mut Step) {
@@ -252,8 +254,11 @@ impl Reconciler {
                 None if lacks_fragments => (CopyPriority::Repair, are_sweeps_admitted),
                 None => (CopyPriority::Rebalance, are_sweeps_admitted),
             };
-            let mut objects =
-                if may_copy { self.list_listable_objects(record, group, tracker) } else { Vec::new() };
+            let mut objects = if may_copy {
+                self.list_listable_objects(record, group, tracker).collect()
+            } else {
+                Vec::new()
+            };
             // Any other first call creates a location, or stores a fence, for which a writer may wait.
             let is_urgent = is_first && (reason != SyncReason::Sweep || !has_objects);
             if objects.is_empty() && !is_urgent {

@@ -2,6 +2,7 @@
 
 mod frees;
 mod inline_buffer;
+mod listing;
 mod loss;
 mod verify;
 
@@ -9,10 +10,12 @@ use std::ops::Range;
 
 pub(crate) use frees::{free_codewords, run_frees};
 pub(crate) use inline_buffer::InlineBuffer;
+pub(crate) use listing::ListingTable;
+use listing::{collect_references, create_page};
 pub(crate) use loss::convert_read_error;
 use stripefs_engine::{Store, StoreError};
-use stripefs_layout::{ReplicaId, ShardId};
-use stripefs_protocol::coding::{CodewordId, MAX_LOCATED_KEY_COUNT, ReferencePage, ReferenceSlice};
+use stripefs_layout::{Generation, ReplicaId, ShardId};
+use stripefs_protocol::coding::{CodewordId, MAX_LOCATED_KEY_COUNT, ReferencePage};
 use stripefs_protocol::storage::StorageError;
 pub(crate) use verify::{list_shared_slices, verify_references};
 
@@ -27,16 +30,24 @@ pub(crate) fn list_references(
     target: &Target,
     replica: ReplicaId,
     offset: u64,
-    shard: Option<ShardId>,
 ) -> Result<ReferencePage, StorageError> {
-    let page = target.store.map_range(replica, offset..u64::MAX, RUNS_PER_PAGE);
-    let (runs, end) = page.map_err(|error| target.convert_error(error))?;
-    let is_selected = |slice: &ReferenceSlice| {
-        shard.is_none_or(|shard| slice.reference.fragments.iter().any(|fragment| fragment.shard == shard))
-    };
-    let slices =
-        runs.into_iter().filter_map(|run| Some((run.range.start, run.reference.filter(is_selected)?)));
-    Ok(ReferencePage { slices: slices.collect(), next_offset: (end < u64::MAX).then_some(end) })
+    let (map_range, mut slices) = (|range, limit| target.store.map_range(replica, range, limit), Vec::new());
+    let end = collect_references(&map_range, offset..u64::MAX, None, &mut slices);
+    Ok(create_page(slices, end.map_err(|error| target.convert_error(error))?))
+}
+
+/// Like [`list_references`], with only those that have a fragment on `shard`. It may omit those at or above the shard's
+/// fence in `generation`, which the primary has committed.
+pub(crate) fn list_shard_references(
+    target: &Target,
+    (replica, generation): (ReplicaId, Generation),
+    shard: ShardId,
+    offset: u64,
+) -> Result<ReferencePage, StorageError> {
+    let map_range = |range, limit| target.store.map_range(replica, range, limit);
+    let now = target.node.runtime.get_boot_time();
+    let page = target.listings.list_references((replica, generation), (shard, offset), &map_range, now);
+    page.map_err(|error| target.convert_error(error))
 }
 
 /// Returns whether `replica` refers to `codeword` within the file range `range`. Reads the disk.

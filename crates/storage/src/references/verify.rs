@@ -46,7 +46,7 @@ pub(crate) async fn verify_references(
     call: VerifyReferences,
 ) -> Result<CodewordCheck, StorageError> {
     let (node, owner, replica) = (&target.node, target.clone(), call.primary.replica);
-    let page = target.read_store(move |_| list_references(&owner, replica, call.offset, None)).await?;
+    let page = target.read_store(move |_| list_references(&owner, replica, call.offset)).await?;
     let (mut codewords, mut ids, mut next_offset) = (Vec::new(), BTreeSet::new(), page.next_offset);
     for (offset, slice) in
         page.slices.iter().filter(|(_, slice)| ids.insert(slice.reference.codeword) || slice.range.start == 0)
@@ -81,7 +81,7 @@ pub(crate) async fn list_shared_slices(
     ListReplicaSlices { primary, object, offset }: ListReplicaSlices,
 ) -> Result<SharedSlicePage, StorageError> {
     let owner = target.clone();
-    let page = target.read_store(move |_| list_references(&owner, primary.replica, offset, None)).await?;
+    let page = target.read_store(move |_| list_references(&owner, primary.replica, offset)).await?;
     let slices =
         page.slices.into_iter().filter(|(_, slice)| slice.reference.is_shared).map(|(offset, slice)| {
             SharedSlice { codeword: slice.reference.codeword, offset, has_first_byte: slice.range.start == 0 }
