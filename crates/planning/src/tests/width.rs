@@ -90,6 +90,8 @@ fn the_shards_of_a_shared_file_follow_its_writers_onto_distinct_disks() {
         for (writer_count, expected) in [8, 512, 8192].into_iter().zip(expected) {
             assert_eq!(prepare_write(&mut fixture, GIB..GIB + MIB, writer_count), (32, expected));
             assert_eq!(count_shard_targets(&fixture), expected);
+            let record_length = stripefs_consensus::encode_value(&fixture.get_record()).len();
+            assert!(record_length < 2500 + 20 * expected, "{record_length} bytes for {expected} shards");
             assert_eq!(get_growth_threshold(&fixture.cluster, &fixture.get_record(), writer_count), None);
         }
     }

@@ -15,8 +15,6 @@ async fn create_file(server_count: u8) -> CodedFile {
         (UNIT, 8, 3 * UNIT, 16 * UNIT);
     let components = width.list_default_components();
     let cluster = Cluster::start_sized(server_count, options, |_, _| {}).await;
-    // A new leader cannot count writers until every session has had time to return.
-    sleep_seconds(30).await;
     let (client, link) = cluster.start_client(WaitPolicy::Timeout);
     let striping = Some(Striping { components, ..Striping::default() });
     let options = OpenOptions { striping, ..OpenOptions::for_creating(0o644) };
