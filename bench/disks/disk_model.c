@@ -178,12 +178,13 @@ static void copy_bytes(char *buffer, size_t size, off_t offset, bool is_write) {
         size_t index = offset / CHUNK_BYTES, start = offset % CHUNK_BYTES;
         length = size < CHUNK_BYTES - start ? size : CHUNK_BYTES - start;
         pthread_mutex_lock(&chunk_lock);
-        if (is_write && !chunks[index]) chunks[index] = unused_memory, unused_memory += CHUNK_BYTES;
+        /* mkfs zeroes the whole journal, which would take gigabytes on a dense cluster. */
+        bool needs_chunk = is_write && !chunks[index] && (buffer[0] || memcmp(buffer, buffer + 1, length - 1));
+        if (needs_chunk) chunks[index] = unused_memory, unused_memory += CHUNK_BYTES;
         char *chunk = chunks[index];
         pthread_mutex_unlock(&chunk_lock);
-        if (is_write) memcpy(chunk + start, buffer, length);
-        else if (chunk) memcpy(buffer, chunk + start, length);
-        else memset(buffer, 0, length);
+        if (chunk) memcpy(is_write ? chunk + start : buffer, is_write ? buffer : chunk + start, length);
+        else if (!is_write) memset(buffer, 0, length);
     }
 }
 
