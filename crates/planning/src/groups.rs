@@ -23,6 +23,8 @@ const MIN_DATA_COUNT: u8 = 2;
 const MIN_EVENNESS_PERCENT: usize = 85;
 /// Each shard costs a creation, a sweep and a deletion, which a short file would not repay with bandwidth.
 const SINGLE_GROUP_LENGTH_FACTOR: u64 = 16;
+/// A file that began with a large write and continues so is coded after this fraction of the inline length.
+const EARLY_GROUP_DIVISOR: u64 = 4;
 /// A file that has several groups gets further ones only if they add this much, so that a few absent disks cause none.
 const MIN_GROWTH_PERCENT: usize = 25;
 /// The writer count of a file that is shared, but needs no more than the default width.
@@ -100,7 +102,9 @@ pub fn get_growth_threshold(
 ) -> Option<GroupThreshold> {
     let (threshold, group_count) = (get_group_threshold(cluster, record)?, record.list_open_groups().count());
     if group_count == 0 {
-        return Some(threshold);
+        let divisor =
+            if cluster.coding.width.has_large_first_write(record) { EARLY_GROUP_DIVISOR } else { 1 };
+        return Some(GroupThreshold { inline_length: threshold.inline_length / divisor, ..threshold });
     }
     let wide_count = compute_wide_shard_count(cluster, record, writer_count, 0);
     if group_count > 1 && wide_count.is_none() {
@@ -113,12 +117,20 @@ pub fn get_growth_threshold(
         .then_some(GroupThreshold { inline_length, ..threshold })
 }
 
+/// A small file that one call writes, such as a chunk of an array, gets no groups.
+pub fn may_be_whole_file(cluster: &ClusterMap, write_range: &Range<u64>) -> bool {
+    write_range.start == 0 && write_range.end <= cluster.coding.inline_length
+}
+
 pub fn needs_groups(
     cluster: &ClusterMap,
     record: &FileRecord,
     write_range: &Range<u64>,
     writer_count: usize,
 ) -> bool {
+    if may_be_whole_file(cluster, write_range) {
+        return false;
+    }
     get_growth_threshold(cluster, record, writer_count)
         .is_some_and(|threshold| threshold.is_reached_by(write_range))
 }

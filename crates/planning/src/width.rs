@@ -87,6 +87,12 @@ impl WidthPolicy {
             && striping.placement.first_server.is_none()
     }
 
+    /// Only such a write by a single writer lengthens the first component.
+    pub(crate) fn has_large_first_write(&self, record: &FileRecord) -> bool {
+        let striping = record.get_striping();
+        self.is_automatic(&striping) && striping.components[0] == self.create_short_component()
+    }
+
     /// A size that was set in advance shows a large file before its writers do.
     pub(crate) fn is_narrow(&self, record: &FileRecord, writer_count: usize) -> bool {
         writer_count <= 1 && record.size <= self.narrow_length && self.is_automatic(&record.get_striping())

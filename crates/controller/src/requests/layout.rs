@@ -8,8 +8,9 @@ use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState, Syn
 use stripefs_layout::{FileId, Generation};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::failover::{is_epoch_stale, is_object_lost};
-use stripefs_planning::groups::{SHARED_WRITER_COUNT, get_growth_threshold, needs_groups};
+use stripefs_planning::groups::{SHARED_WRITER_COUNT, get_growth_threshold, may_be_whole_file, needs_groups};
 use stripefs_protocol::AccessMode;
+use stripefs_protocol::coding::GroupThreshold;
 use stripefs_protocol::metadata::{FileError, GetLayout, LayoutGrant, MetadataError, Route};
 
 use crate::Controller;
@@ -206,6 +207,8 @@ impl Controller {
         let cluster = self.cluster.read();
         let is_sealed = record.seal_state == SealState::Sealed;
         let mode = if is_sealed { AccessMode::Read } else { request.mode };
+        let inline_write = request.write_range.as_ref().filter(|range| may_be_whole_file(&cluster, range));
+        let inline_end = inline_write.map_or(0, |range| range.end);
         let describe_object = |object: &ObjectRecord| Route {
             is_full: full_objects.contains(&object.id),
             ..build_route(&cluster, object)
@@ -218,7 +221,11 @@ impl Controller {
             groups: describe_groups(&cluster, record),
             // If this request could not get groups, its client does without them until its next one.
             group_threshold: get_growth_threshold(&cluster, record, current_writer_count)
-                .filter(|_| !requests_groups(&cluster, record, request, writer_count)),
+                .filter(|_| !requests_groups(&cluster, record, request, writer_count))
+                .map(|threshold| GroupThreshold {
+                    inline_length: threshold.inline_length.max(inline_end),
+                    ..threshold
+                }),
             is_sealed,
             is_released: record.is_released(),
             size: record.size,

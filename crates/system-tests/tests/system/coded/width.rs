@@ -6,10 +6,10 @@ use stripefs_metadata::MetadataOptions;
 use super::{CodedFile, FRAGMENT_LENGTH, create_pattern};
 use crate::fixture::*;
 
-async fn create_file(server_count: u8) -> CodedFile {
+async fn create_file(server_count: u8, inline_length: u64) -> CodedFile {
     let mut options = MetadataOptions::default();
     let coding = &mut options.controller.coding;
-    (coding.min_fragment_length, coding.inline_length) = (FRAGMENT_LENGTH as u32, 0);
+    (coding.min_fragment_length, coding.inline_length) = (FRAGMENT_LENGTH as u32, inline_length);
     let width = &mut coding.width;
     (width.stripe_size, width.stripe_count, width.object_length, width.narrow_length) =
         (UNIT, 8, 3 * UNIT, 16 * UNIT);
@@ -33,7 +33,7 @@ async fn append_units(setup: &CodedFile, content: &mut Vec<u8>, unit_count: u64)
 
 #[tokio::test(start_paused = true)]
 async fn a_file_with_one_writer_stays_narrow_until_it_is_large() {
-    let (setup, mut content) = (create_file(8).await, Vec::new());
+    let (setup, mut content) = (create_file(8, 0).await, Vec::new());
     assert_eq!(append_units(&setup, &mut content, 4).await, (1, 1));
     assert_eq!(append_units(&setup, &mut content, 12).await, (2, 1));
     assert_eq!(append_units(&setup, &mut content, 1).await, (10, 4));
@@ -41,8 +41,16 @@ async fn a_file_with_one_writer_stays_narrow_until_it_is_large() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_small_file_gets_a_group_only_with_its_second_large_write() {
+    let (setup, mut content) = (create_file(8, 4 * UNIT).await, Vec::new());
+    assert_eq!(append_units(&setup, &mut content, 2).await, (1, 0));
+    assert_eq!(append_units(&setup, &mut content, 1).await, (1, 1));
+    setup.assert_content(&content).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn ranks_on_one_mount_widen_a_file_after_its_header() {
-    let (setup, mut content) = (create_file(60).await, b"header".to_vec());
+    let (setup, mut content) = (create_file(60, 0).await, b"header".to_vec());
     setup.file.write_at(0, Bytes::from(content.clone())).await.unwrap();
     let mut handles = Vec::new();
     for (rank_count, expected_group_count) in [(2, 1), (64, 5)] {
