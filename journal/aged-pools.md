@@ -1,7 +1,7 @@
 # Aged pools, and drains of full disks
 
-**Conclusion.** A hard disk writes each flush file by file, and punches holes of 1 MiB before its space is low. An aged pool then compacts nothing, and is five times as fast.
-**It still gets little over half of a fresh pool's rate, against a goal of 80%.** On tmpfs the limit is the growth budget, which is proportional to the pool's free space.
+**Conclusion.** A hard disk writes each flush file by file, and punches holes of 1 MiB before its space is low. An aged pool then compacts nothing, and is six times as fast.
+**It gets 70% of a fresh pool's rate, against a goal of 80%.** On tmpfs the limit is the growth budget, which is proportional to the pool's free space.
 
 All figures are single runs without LTO, beside other load, with verified bytes. `rotation` in [bench/disks](../bench/disks/README.md) runs four jobs that retain 2% to 65% of a pool
 of eight targets of 2 GiB. It aims at 85%, and `df` showed 88% to 94%. Such disks have segments of 8 MiB instead of 64 MiB.
@@ -12,9 +12,10 @@ of eight targets of 2 GiB. It aims at 85%, and `df` showed 88% to 94%. Such disk
 |---|--:|--:|--:|--:|--:|
 | Before | 486 | 50 | 3.36 | 0.95 | 8.9 |
 | Runs, holes of 1 MiB, and early punching | 496, 504 | 280, 268 | 1.75, 1.98 | 0 | 2.8, 2.4 |
+| No zeros while a target punches | 470 | 331 | 1.32 | 0 | 1.7 |
 
 The three changes of the second row were not run separately. Its holes had 3 MiB on average. A trace showed that zeros made up the excess writes: each punch freed the space for more.
-A target that punches therefore writes none.
+What limits the last row was not isolated; the seeks between the holes are the likely cause.
 
 - **Runs.** Early batches wrote the changes in order of arrival, so a file's run was one fragment. They now wait for their flush while several replicas get large writes. One shared file is not affected.
 - **The hole size.** At an occupancy of 3/4, compaction transfers six times what it releases. A hole costs two seeks, or 4 MB of transfer, so by calculation it pays from 0.7 MiB on.
