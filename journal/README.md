@@ -83,6 +83,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Pending frees are counted in bytes](pending-frees.md)
 - [Quotas, ACLs and `find`](quotas.md)
 - [The trash](trash.md)
+- [Access times and policies](policies.md)
 - [Archive, release and restore](archive.md)
 - [Import](import.md)
 - [Tier requests follow the tier's rate](tier-rate.md)

@@ -34,3 +34,15 @@ None of the rejected options was built.
 - A new leader has no usage of the targets, so a pool seems empty of space. There is no limit until every target has reported.
 - The limit follows the bytes below the headroom, not those of the reachable targets. Otherwise an outage of all servers would evict everything.
 - A copy that waits for space must not abort between the eviction and the deletion. The pool counts as having trash for 3 s after a shortage.
+
+## Times
+
+One run each, with a debug build, 3 storage servers and one mount on tmpfs, on 16 CPUs of a machine whose load average was near 200. The files were empty, in 100
+directories. Each time includes the command's start. A million files, files with data, and the comparison of unlinks and rotating checkpoints with and without the trash
+were not measured.
+
+| Files | `trash list -r` | `undelete` | `rm -rf` by 50 processes | `trash empty` |
+|--:|--:|--:|--:|--:|
+| 1,000 | 0.48 s | 0.53 s | 1.0 s | 0.32 s |
+| 20,000 | 0.61 s | 1.1 s | 4.8 s | 1.6 s |
+| 150,000 | 2.7 s | 10.6 s | 43 s | Not finished within the run's timeout |

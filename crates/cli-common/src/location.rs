@@ -14,7 +14,8 @@ use stripefs_layout::{FileId, Striping};
 use stripefs_local::LocalCluster;
 use stripefs_node::mount_table::find_mount;
 use stripefs_protocol::metadata::{
-    ArchiveState, FileFilter, FindFiles, FoundEntry, QuotaReport, SearchCursor, StripingReport,
+    ArchiveState, FileFilter, FilterExtension, FindFiles, FoundEntry, QuotaReport, SearchCursor,
+    StripingReport,
 };
 use stripefs_terminal::output::{OutputClosed, escape_path, print_diagnostic};
 use stripefs_terminal::signals::Interrupted;
@@ -272,16 +273,18 @@ impl FileAccess {
         &self,
         location: &Location,
         filter: FileFilter,
+        extension: FilterExtension,
         cursor: Option<SearchCursor>,
     ) -> Result<Vec<FoundEntry>> {
         match location {
             Location::Mounted(path) => {
-                run_on_path(path, move |path| control::find_files(path, &filter, cursor)).await
+                run_on_path(path, move |path| control::find_files(path, &filter, &extension, cursor)).await
             }
             Location::InCluster(path) => {
                 let (client, root) = (self.get_client().await?, self.resolve_path(path).await?);
                 let request = FindFiles { user: get_current_user(), root, cursor, filter };
-                retry_query(async || client.find_files(request.clone()).await).await
+                retry_query(async || client.find_files_extended(request.clone(), extension.clone()).await)
+                    .await
             }
         }
     }

@@ -88,11 +88,11 @@ pub use stripefs_layout::{
 pub use stripefs_page_lease::{PageCache, PageRecall};
 pub use stripefs_protocol::AccessMode;
 pub use stripefs_protocol::metadata::{
-    Activity, ArchiveAction, ArchiveState, AttributeChanges, Attributes, Capacity, ClientDescription,
-    ClusterStatus, CreationMode, DirectoryEntry, DirectoryPage, ExtendedAttributeChange, FileError,
-    FileFilter, FileKind, FileLock, FindFiles, FoundEntry, LockFamily, LockKind, MetadataError, Name,
-    NewFile, RenameMode, SearchCursor, StripingReport, SubtreeStatus, TimeChange, TrashEntry, TrashPage,
-    TrashQuery, User,
+    Activity, ArchiveAction, ArchiveCondition, ArchiveState, AttributeChanges, Attributes, Capacity,
+    ClientDescription, ClusterStatus, CreationMode, DirectoryEntry, DirectoryPage, ExtendedAttributeChange,
+    FileError, FileFilter, FileKind, FileLock, FilterExtension, FindFiles, FoundEntry, LockFamily, LockKind,
+    MetadataError, Name, NewFile, RenameMode, SearchCursor, StripingReport, SubtreeStatus, TimeChange,
+    TrashEntry, TrashPage, TrashQuery, User,
 };
 #[doc(hidden)]
 pub use stripefs_protocol::page_lease::PageLeaseLevel;

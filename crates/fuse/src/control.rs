@@ -12,6 +12,7 @@
 //! | `system.stripefs.quota.N` | page `N` of a [`QuotaReport`] | |
 //! | `system.stripefs.job.ID` | the [`JobReport`] of the caller's part of a Slurm job, without pages | |
 //! | `system.stripefs.find.HEX` | the [`FoundEntry`] list for the filter and cursor that `HEX` encodes, without pages | |
+//! | `system.stripefs.search.HEX` | the same with a [`FilterExtension`] | |
 //! | `system.stripefs.trash.HEX` | the [`TrashPage`] for the query that `HEX` encodes, without pages | |
 //! | `system.stripefs.undelete.0` | | the files to recover in this directory, with their names |
 //! | `system.stripefs.discard.0` | | the files to delete from the trash |
@@ -30,8 +31,8 @@ use stripefs_client::{Bytes, FileId, Striping, StripingReport};
 use stripefs_layout::StripingError;
 use stripefs_protocol::compute_checksum;
 use stripefs_protocol::metadata::{
-    ArchiveState, FileFilter, FoundEntry, JobReport, MAX_NAME_LENGTH, Name, QuotaReport, SearchCursor,
-    TrashPage, TrashQuery,
+    ArchiveState, FileFilter, FilterExtension, FoundEntry, JobReport, MAX_NAME_LENGTH, Name, QuotaReport,
+    SearchCursor, TrashPage, TrashQuery,
 };
 
 /// Changes with the encoding of any type in a value.
@@ -43,6 +44,7 @@ const REFUSAL_PREFIX: &str = "system.stripefs.refusal.";
 const QUOTA_PREFIX: &str = "system.stripefs.quota.";
 const JOB_PREFIX: &str = "system.stripefs.job.";
 const FIND_PREFIX: &str = "system.stripefs.find.";
+const SEARCH_PREFIX: &str = "system.stripefs.search.";
 const TRASH_PREFIX: &str = "system.stripefs.trash.";
 const UNDELETE_PREFIX: &str = "system.stripefs.undelete.";
 const DISCARD_PREFIX: &str = "system.stripefs.discard.";
@@ -79,7 +81,9 @@ pub enum ControlError {
     Striping(#[from] StripingError),
     #[error("the cluster refuses the striping: {0}")]
     Refused(String),
-    #[error("the filter has too many server ranges for a search through a mount; list at most 8")]
+    #[error(
+        "the filter has too many conditions or server ranges for a search through a mount; use stripefs:/PATH"
+    )]
     FilterTooLarge,
     #[error("{path:?}: {error}")]
     Io { path: PathBuf, error: io::Error },
@@ -154,14 +158,18 @@ pub(crate) fn encode_job(report: &JobReport) -> Result<Bytes, Errno> {
 pub fn find_files(
     path: &Path,
     filter: &FileFilter,
+    extension: &FilterExtension,
     cursor: Option<SearchCursor>,
 ) -> Result<Vec<FoundEntry>, ControlError> {
-    let build_name = |cursor| encode_query(FIND_PREFIX, &(filter, cursor));
+    let build_name = |cursor| match *extension == FilterExtension::default() {
+        true => encode_query(FIND_PREFIX, &(filter, cursor)),
+        false => encode_query(SEARCH_PREFIX, &(filter, extension, cursor)),
+    };
     // A search must not fail after its first page.
     let longest_cursor = SearchCursor { directory: FileId(u64::MAX), after: u64::MAX, last: u64::MAX };
     let name =
         build_name(Some(longest_cursor)).and(build_name(cursor)).ok_or(ControlError::FilterTooLarge)?;
-    decode_value(&read_attribute(path, &name)?).ok_or_else(|| ControlError::UnknownFormat(path.into()))
+    decode_value(&read_new_attribute(path, &name)?).ok_or_else(|| ControlError::UnknownFormat(path.into()))
 }
 
 /// Returns one page of the trash of the directory `path`.
@@ -264,7 +272,7 @@ pub(crate) enum VirtualAttribute {
     Refusal { page_index: usize },
     Quota { page_index: usize },
     Job(u32),
-    Find { filter: FileFilter, cursor: Option<SearchCursor> },
+    Find { filter: FileFilter, extension: FilterExtension, cursor: Option<SearchCursor> },
     Trash(TrashQuery),
     Undelete,
     Discard,
@@ -285,8 +293,15 @@ impl VirtualAttribute {
             .or_else(|| parse_index(DISCARD_PREFIX).map(|_| Self::Discard))
             .or_else(|| decode_query(name.strip_prefix(TRASH_PREFIX)?).map(Self::Trash))
             .or_else(|| {
-                decode_query(name.strip_prefix(FIND_PREFIX)?)
-                    .map(|(filter, cursor)| Self::Find { filter, cursor })
+                decode_query(name.strip_prefix(FIND_PREFIX)?).map(|(filter, cursor)| Self::Find {
+                    filter,
+                    extension: FilterExtension::default(),
+                    cursor,
+                })
+            })
+            .or_else(|| {
+                let (filter, extension, cursor) = decode_query(name.strip_prefix(SEARCH_PREFIX)?)?;
+                Some(Self::Find { filter, extension, cursor })
             })
     }
 }
@@ -342,6 +357,7 @@ mod tests {
             .add_root::<JobReport>("job")
             .add_root::<TrashQuery>("trash query")
             .add_root::<TrashPage>("trash page")
+            .add_root::<FilterExtension>("search extension")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/control.schema"));
     }
 

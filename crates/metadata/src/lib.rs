@@ -5,7 +5,7 @@
 //! | `service` | Answers requests on the leader, and runs its background tasks |
 //! | `session` | The leader's memory: leases, layout locks and lock queues |
 //! | `state` | Commands, and the rows that they change on every replica |
-//! | `namespace` | The POSIX rules for those rows, and the trash |
+//! | `namespace` | The POSIX rules for those rows, the trash, and what a policy selects |
 //! | `quota` | Usage, limits, and the allowances of writers |
 //! | `restore` | Builds a new cluster's state from a backup |
 

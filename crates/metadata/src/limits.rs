@@ -100,7 +100,8 @@ fn check_namespace_request(request: &NamespaceRequest) -> Result {
         NamespaceRequest::DiscardTrash(request) => {
             check_limit("file count", request.files.len(), MAX_TRASH_BATCH_SIZE)
         }
-        NamespaceRequest::FindFiles(request) => {
+        NamespaceRequest::FindFiles(request)
+        | NamespaceRequest::FindFilesExtended(FindFilesExtended(request, _)) => {
             check_limit("server range count", request.filter.servers.len(), MAX_LIST_LENGTH)
         }
         NamespaceRequest::SetExtendedAttribute(request) => {
@@ -202,6 +203,14 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         Administration(AdministrationRequest::BeginImport(request)) => check_name(&request.name)
             .and(check_limit("path length", request.source.root.len(), MAX_PATH_LENGTH)),
         Administration(AdministrationRequest::UpdateImport(request)) => check_import_update(request),
+        Administration(AdministrationRequest::AddPolicy(AddPolicy { name, rule, .. })) => {
+            check_limit("policy name length", name.len(), MAX_LABEL_LENGTH)?;
+            check_limit(
+                "pattern length",
+                rule.name_pattern.as_ref().map_or(0, |pattern| pattern.0.len()),
+                MAX_NAME_LENGTH,
+            )
+        }
         Administration(AdministrationRequest::GetPaths(request)) => {
             check_limit("file count", request.files.len(), GetPaths::MAX_FILE_COUNT)
         }

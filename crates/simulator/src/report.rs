@@ -50,6 +50,8 @@ pub enum Violation {
     WrongImport(String),
     #[error("the trash is wrong: {0}")]
     WrongTrash(String),
+    #[error("a purge has taken a file that was in use: {0}")]
+    WrongPurge(String),
     #[error("unexpected error: {0}")]
     UnexpectedError(String),
     #[error("a single fault stalled a call for over 5 s: {0}")]

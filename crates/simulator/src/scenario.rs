@@ -26,6 +26,7 @@ use crate::report::Recorder;
 use crate::space::{FillRound, limit_capacities};
 use crate::workload::eviction::LockedCounter;
 use crate::workload::namespace::TestDirectory;
+use crate::workload::purge::check_purge;
 use crate::workload::trash::RecoverableFile;
 use crate::workload::{CallKind, READ_WRITE_MASK, ROOT_USER, Workload};
 use crate::{Options, Violation};
@@ -190,7 +191,9 @@ impl Scenario {
             .run_writer(workload, &self.client);
         let undeletes =
             try_join_all(recoverable_files.iter().map(|file| file.run_cycles(workload, &self.client)));
-        let changes = futures::future::try_join(changes, undeletes);
+        let runs_purge = !recoverable_files.is_empty() && random.draw_bool(0.3);
+        let purge = async { if runs_purge { check_purge(workload, &self.client).await } else { Ok(()) } };
+        let changes = futures::future::try_join3(changes, undeletes, purge);
         let evictions = async {
             let Some(counter) = counter else { return Ok(()) };
             let result = counter

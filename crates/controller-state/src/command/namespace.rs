@@ -42,7 +42,7 @@ pub fn check_striping(view: &dyn View, striping: &Striping) -> Result<(), Update
     check_placement(view, &striping.placement)
 }
 
-pub(crate) fn check_placement(view: &dyn View, placement: &Placement) -> Result<(), UpdateError> {
+pub fn check_placement(view: &dyn View, placement: &Placement) -> Result<(), UpdateError> {
     for server in placement.servers.iter().chain(&placement.first_server) {
         SERVERS.get_row(view, server)?.ok_or(MetadataError::UnknownServer(*server))?;
     }

@@ -6,6 +6,7 @@ mod codewords;
 mod consistency;
 mod copy_count;
 pub(crate) mod layout;
+mod pool_usage;
 pub(crate) mod registration;
 mod scheduling;
 mod server;

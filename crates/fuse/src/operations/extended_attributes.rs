@@ -77,9 +77,11 @@ impl FileSystem {
             Some(VirtualAttribute::Job(job)) => {
                 control::encode_job(&Box::pin(self.client.get_job(job, user.uid)).await.map_err(to_errno)?)
             }
-            Some(VirtualAttribute::Find { filter, cursor }) => {
+            Some(VirtualAttribute::Find { filter, extension, cursor }) => {
                 let request = FindFiles { user: user.clone(), root: file, cursor, filter };
-                control::encode_reply(&Box::pin(self.client.find_files(request)).await.map_err(to_errno)?)
+                control::encode_reply(
+                    &Box::pin(self.client.find_files_extended(request, extension)).await.map_err(to_errno)?,
+                )
             }
             Some(VirtualAttribute::Trash(query)) => control::encode_reply(
                 &Box::pin(self.client.list_trash(user, file, query)).await.map_err(to_errno)?,

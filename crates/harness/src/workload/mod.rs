@@ -12,6 +12,7 @@ mod kernel_cache;
 mod locks;
 mod models;
 mod movement;
+mod purge;
 mod saturation;
 mod shared_files;
 mod trash;
@@ -83,6 +84,7 @@ const SCENARIOS: &[Scenario] = &[
     ("convert", movement::convert_file),
     ("import", import::import_file),
     ("undelete", trash::remove_and_undelete),
+    ("purge", purge::purge_idle_file),
 ];
 
 /// The options that `run` passes on to its workload.

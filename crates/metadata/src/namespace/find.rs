@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 
 use stripefs_consensus::View;
-use stripefs_controller_state::record::tables::{FILES, TARGETS};
+use stripefs_controller_state::record::tables::{FILES, SERVERS, TARGETS};
 use stripefs_controller_state::record::{FileRecord, SealState};
-use stripefs_layout::{FileId, TargetId};
+use stripefs_layout::{FileId, ServerId, TargetId, Timestamp};
 use stripefs_protocol::metadata::{
-    FileFilter, FileKind, FindFiles, FoundEntry, Name, SearchCursor, SubtreeStatus,
+    ArchiveCondition, FileFilter, FileKind, FilterExtension, FindFiles, FoundEntry, Name, SearchCursor,
+    SubtreeStatus,
 };
 
+use super::access_times::get_tracking_start;
 use super::directory::list_entries;
 use super::permissions::{EXECUTE, READ};
 use super::{get_attributes, get_inode};
@@ -29,45 +31,57 @@ const SCAN_ROW_COUNT: usize = 256;
 struct Search<'a> {
     view: &'a dyn View,
     request: &'a FindFiles,
-    /// Those of the filter's servers.
-    targets: BTreeSet<TargetId>,
+    extension: &'a FilterExtension,
+    /// A file needs a target of each: those of the filter's servers, and those of its pool.
+    target_sets: Vec<BTreeSet<TargetId>>,
+    tracking_start: i64,
     entries: Vec<FoundEntry>,
     visited_count: usize,
     reply_bytes: usize,
 }
 
 impl Search<'_> {
-    fn has_selected_target(&self, record: &FileRecord) -> bool {
-        let replicas = record.objects.iter().flat_map(|object| &object.replicas);
-        let locations = record.list_shards().flat_map(|(_, shard)| shard.list_locations());
-        let mut targets =
-            replicas.map(|replica| replica.target).chain(locations.map(|location| location.target));
-        targets.any(|target| self.targets.contains(&target))
-    }
-
     /// Returns [`FoundEntry::is_match`]. It reads only the rows that the filter needs.
     fn match_file(&self, file: FileId, kind: FileKind) -> Result<Option<bool>> {
-        let filter = &self.request.filter;
-        let has_servers = !filter.servers.is_empty();
-        if filter.kind.is_some_and(|expected| expected != kind)
-            || has_servers && kind != FileKind::Regular
-            || filter.uid.is_some() && INODES.get_row(self.view, &file)?.map(|inode| inode.uid) != filter.uid
-        {
+        let (filter, extension) = (&self.request.filter, self.extension);
+        let needs_data = !self.target_sets.is_empty() || extension.archive.is_some();
+        if filter.kind.is_some_and(|expected| expected != kind) || needs_data && kind != FileKind::Regular {
             return Ok(Some(false));
-        } else if !has_servers && !filter.has_size_or_time() {
+        }
+        let mut change_time = Timestamp::default();
+        if filter.uid.is_some() || extension.access_seconds.is_some() || extension.change_seconds.is_some() {
+            let Some(inode) = INODES.get_row(self.view, &file)? else { return Ok(Some(false)) };
+            let access_seconds = inode.access_time.seconds.max(self.tracking_start);
+            if filter.uid.is_some_and(|uid| uid != inode.uid)
+                || extension.access_seconds.as_ref().is_some_and(|range| !range.contains(&access_seconds))
+            {
+                return Ok(Some(false));
+            }
+            change_time = inode.change_time;
+        }
+        let needs_objects = filter.has_size_or_time() || extension.change_seconds.is_some();
+        if !needs_data && !needs_objects {
             return Ok(Some(true));
         }
+        let matches_values = |size, modification_time: Timestamp, change_time: Timestamp| {
+            filter.matches_size_and_time(size, modification_time.seconds)
+                && extension.matches_change_time(change_time.seconds)
+        };
         let Some(record) = FILES.get_row(self.view, &file)? else {
             let attributes = get_attributes(self.view, file)?;
-            return Ok(Some(
-                filter.matches_size_and_time(attributes.size, attributes.modification_time.seconds),
-            ));
+            return Ok(Some(matches_values(attributes.size, attributes.modification_time, change_time)));
         };
-        if has_servers && !self.has_selected_target(&record) {
+        let has_target =
+            |targets: &BTreeSet<_>| list_targets(&record).any(|target| targets.contains(&target));
+        if !self.target_sets.iter().all(has_target)
+            || extension.archive.is_some_and(|expected| expected != classify_archive_state(&record))
+        {
             return Ok(Some(false));
         }
-        let is_decidable = record.seal_state == SealState::Sealed || !filter.has_size_or_time();
-        Ok(is_decidable.then(|| filter.matches_size_and_time(record.size, record.modification_time.seconds)))
+        let is_decidable = record.seal_state == SealState::Sealed || !needs_objects;
+        Ok(is_decidable.then(|| {
+            matches_values(record.size, record.modification_time, record.change_time.max(change_time))
+        }))
     }
 
     fn visit_file(
@@ -103,7 +117,10 @@ impl Search<'_> {
         let directory = get_inode(self.view, cursor.directory)?;
         let is_searchable = directory.has_permission(user, EXECUTE);
         // Without search permission, a user learns only the names and kinds.
-        let needs_attributes = || *filter != FileFilter { kind: filter.kind, ..FileFilter::default() };
+        let needs_attributes = || {
+            *filter != FileFilter { kind: filter.kind, ..FileFilter::default() }
+                || *self.extension != FilterExtension::default()
+        };
         if !directory.has_permission(user, READ) || !is_searchable && needs_attributes() {
             return Ok(SubtreeStatus::AccessDenied);
         } else if depth == MAX_DEPTH {
@@ -144,14 +161,59 @@ impl Search<'_> {
     }
 }
 
-pub(crate) fn find_files(view: &dyn View, request: &FindFiles) -> Result<Vec<FoundEntry>> {
-    let servers = &request.filter.servers;
-    let rows =
-        if servers.is_empty() { Vec::new() } else { TARGETS.scan_rows(view, &(), None, usize::MAX)? };
-    let rows =
-        rows.into_iter().filter(|(_, record)| servers.iter().any(|range| range.contains(&record.server)));
-    let targets = rows.map(|(target, _)| target).collect();
-    let mut search = Search { view, request, targets, entries: Vec::new(), visited_count: 0, reply_bytes: 0 };
+fn classify_archive_state(record: &FileRecord) -> ArchiveCondition {
+    match record.archive.stored {
+        _ if record.is_released() => ArchiveCondition::Released,
+        Some(stored) if stored.is_dirty => ArchiveCondition::Dirty,
+        Some(_) => ArchiveCondition::Archived,
+        None => ArchiveCondition::Unarchived,
+    }
+}
+
+/// Returns the target of each replica and shard.
+pub(super) fn list_targets(record: &FileRecord) -> impl Iterator<Item = TargetId> {
+    let replicas = record.objects.iter().flat_map(|object| &object.replicas);
+    let locations = record.list_shards().flat_map(|(_, shard)| shard.list_locations());
+    replicas.map(|replica| replica.target).chain(locations.map(|location| location.target))
+}
+
+fn list_server_targets(
+    view: &dyn View,
+    is_selected: impl Fn(ServerId) -> bool,
+) -> Result<BTreeSet<TargetId>> {
+    let rows = TARGETS.scan_rows(view, &(), None, usize::MAX)?.into_iter();
+    Ok(rows.filter(|(_, record)| is_selected(record.server)).map(|(target, _)| target).collect())
+}
+
+pub(super) fn list_pool_targets(view: &dyn View, pool: &str) -> Result<BTreeSet<TargetId>> {
+    let rows = SERVERS.scan_rows(view, &(), None, usize::MAX)?.into_iter();
+    let servers = BTreeSet::from_iter(
+        rows.filter(|(_, record)| record.pool.as_deref() == Some(pool)).map(|(server, _)| server),
+    );
+    list_server_targets(view, |server| servers.contains(&server))
+}
+
+pub(crate) fn find_files(
+    view: &dyn View,
+    request: &FindFiles,
+    extension: &FilterExtension,
+) -> Result<Vec<FoundEntry>> {
+    let (servers, mut target_sets) = (&request.filter.servers, Vec::new());
+    if !servers.is_empty() {
+        target_sets
+            .push(list_server_targets(view, |server| servers.iter().any(|range| range.contains(&server)))?);
+    }
+    target_sets.extend(extension.pool.as_ref().map(|pool| list_pool_targets(view, pool)).transpose()?);
+    let mut search = Search {
+        view,
+        request,
+        extension,
+        target_sets,
+        tracking_start: get_tracking_start(view)?,
+        entries: Vec::new(),
+        visited_count: 0,
+        reply_bytes: 0,
+    };
     let name = Name::default();
     if let Some(cursor) = request.cursor {
         let (file, subtree) = (cursor.directory, SubtreeStatus::Complete);

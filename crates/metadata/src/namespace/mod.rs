@@ -2,6 +2,7 @@
 //!
 //! Where several errors apply, the checks run in the order of Linux's VFS.
 
+pub(crate) mod access_times;
 mod acl;
 mod acl_changes;
 mod attributes;
@@ -15,6 +16,7 @@ pub(crate) mod inode;
 mod lease_queries;
 pub(crate) mod lost_files;
 mod permissions;
+pub(crate) mod policy;
 mod privileges;
 mod queries;
 mod rename;

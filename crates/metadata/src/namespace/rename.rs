@@ -12,7 +12,7 @@ use crate::failure::{Result, require_condition};
 use crate::quota::check_same_trees;
 
 /// Returns whether `ancestor` is `directory` or contains it.
-fn is_ancestor(view: &dyn View, ancestor: &Inode, mut directory: FileId) -> Result<bool> {
+pub(super) fn is_ancestor(view: &dyn View, ancestor: &Inode, mut directory: FileId) -> Result<bool> {
     while ancestor.is_directory() && directory != FileId::ROOT {
         if directory == ancestor.file {
             return Ok(true);

@@ -31,7 +31,6 @@ pub use stripefs_controller_state::restore::{AbsentServers, FileOutcome};
 use stripefs_controller_state::restore::{
     HighestIds, MIN_SKIPPED_ID_COUNT, ServerReport, TierLoss, restore_membership,
 };
-use stripefs_controller_state::version::raise_cluster_version;
 use stripefs_layout::ClusterVersion;
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::archive::{TierConfiguration, TierIdentity};
@@ -239,7 +238,7 @@ impl<S: StagedState> Restore<S> {
         highest_ids.epoch = labels.map(|label| label.metadata.last_epoch).fold(highest_ids.epoch, Ord::max);
         let skipped_count = MIN_SKIPPED_ID_COUNT + runtime.get_random() % MIN_SKIPPED_ID_COUNT;
         let (mut restorer, term) = state.update_rows(|transaction| -> Result<_> {
-            raise_cluster_version(transaction, self.disk_version)?;
+            crate::state::finalize_upgrade(transaction, self.disk_version, now)?;
             let mut disks = restore_membership(transaction, &reports, &absent)?;
             disks.tier_loss = self.tier_loss;
             if self.tier_loss.last_hidden_copy != Default::default() {

@@ -38,6 +38,19 @@ impl Leader {
             Request::ListJobLimits(_) => {
                 encode_response::<ListJobLimits>(self.read_applied_state(job_limits::list_limits).await?)
             }
+            Request::AddPolicy(request) => {
+                encode_response::<AddPolicy>(self.change_policies(Change::AddPolicy(request.into())).await?)
+            }
+            Request::RemovePolicy(request) => {
+                encode_response::<RemovePolicy>(self.change_policies(Change::RemovePolicy(request)).await?)
+            }
+            Request::RunPolicy(request) => {
+                encode_response::<RunPolicy>(self.commit_change(Change::RunPolicy(request)).await?)
+            }
+            Request::ListPolicies(_) => encode_response::<ListPolicies>(self.list_policies().await?),
+            Request::PreviewPolicy(request) => {
+                encode_response::<PreviewPolicy>(self.preview_policy(request).await?)
+            }
             Request::SetQuota(request) => encode_response::<SetQuota>(self.set_quota(request).await?),
             Request::ListQuotas(ListQuotas { subject }) => {
                 encode_response::<ListQuotas>(self.report_quotas(subject.map(|subject| vec![subject])).await?)

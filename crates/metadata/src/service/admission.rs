@@ -60,6 +60,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | Namespace::RemoveDirectory(RemoveDirectory(Unlink { user, .. }, _))
             | Namespace::ReplaceDirectory(ReplaceDirectory(Rename { user, .. }, _))
             | Namespace::FindFiles(FindFiles { user, .. })
+            | Namespace::FindFilesExtended(FindFilesExtended(FindFiles { user, .. }, _))
             | Namespace::GetPrivileges(GetPrivileges { user, .. })
             | Namespace::DescribePrivileges(DescribePrivileges { user, .. })
             | Namespace::ListAncestors(ListAncestors { user, .. })

@@ -178,11 +178,9 @@ impl Leader {
                 };
                 self.run_with_confirmation(self.read_applied_state(read)).await?
             }
-            Request::FindFiles(request) => {
-                let read = move |view: &dyn View| {
-                    namespace::find_files(view, &request).map(encode_response::<FindFiles>)
-                };
-                self.run_with_confirmation(self.read_applied_state(read)).await?
+            Request::FindFiles(request) => self.find_files(request, FilterExtension::default()).await?,
+            Request::FindFilesExtended(FindFilesExtended(request, extension)) => {
+                self.find_files(request, extension).await?
             }
             Request::GetExtendedAttribute(request) => {
                 encode_response::<GetExtendedAttribute>(self.get_extended_attribute(request).await?)
@@ -394,6 +392,13 @@ impl Leader {
                 encode_response::<ReportProblems>(controller.report_problems(request)?)
             }
         })
+    }
+
+    async fn find_files(&self, request: FindFiles, extension: FilterExtension) -> Result<Frame> {
+        let read = move |view: &dyn View| {
+            namespace::find_files(view, &request, &extension).map(encode_response::<FindFiles>)
+        };
+        self.run_with_confirmation(self.read_applied_state(read)).await
     }
 
     async fn get_extended_attribute(&self, request: GetExtendedAttribute) -> Result<Bytes> {

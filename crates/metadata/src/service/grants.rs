@@ -38,6 +38,9 @@ impl Leader {
         let Some(session) = request.session else { return Ok(self.controller.get_layout(&request).await?) };
         let pending_grant = self.with_sessions(|table| {
             table.check_session(session)?;
+            if table.locks.is_being_purged(file) {
+                return Err(MetadataError::Unavailable(format!("a policy is checking file {file}")));
+            }
             let pending_grant = table.locks.begin_grant(file, mode)?;
             if mode == AccessMode::ReadWrite && reason != GrantReason::Refresh {
                 table.locks.record_write_open(file);
@@ -108,7 +111,7 @@ impl Leader {
 
     pub async fn open_file(&self, request: Open) -> Result<Opened> {
         let mode = if request.mask & WRITE != 0 { AccessMode::ReadWrite } else { AccessMode::Read };
-        let session = request.session;
+        let (session, is_read) = (request.session, request.mask != WRITE);
         let layout_request = build_layout_request(session, request.file, mode);
         let is_leased = |holder| self.leases.table.lock().has_lease(holder, request.file);
         let attributes = if mode == AccessMode::Read && request.holder.is_some_and(is_leased) {
@@ -118,10 +121,11 @@ impl Leader {
         } else {
             self.read_state(move |view| namespace::check_open(view, &request)).await?
         };
-        Ok(Opened {
-            attributes,
-            grant: self.add_page_lease(session, self.grant_layout(layout_request, GrantReason::Open).await?),
-        })
+        let grant = self.grant_layout(layout_request, GrantReason::Open).await?;
+        if is_read {
+            self.record_access(attributes.file, attributes.access_time);
+        }
+        Ok(Opened { attributes, grant: self.add_page_lease(session, grant) })
     }
 
     /// Calls `on_commit` before it grants the layout.

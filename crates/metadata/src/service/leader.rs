@@ -22,6 +22,7 @@ use stripefs_rpc::Transport;
 use stripefs_runtime::Runtime;
 
 use super::Replica;
+use super::access_times::{AccessTimes, load_resolution};
 use super::backups::Snapshots;
 use super::barrier_pauses::BarrierPauses;
 use super::clock::ClusterClock;
@@ -72,6 +73,7 @@ pub(super) struct Leader {
     pub removed_files: Mutex<RemovedFiles>,
     pub shared_sizes: SharedSizes,
     pub trash: Trash,
+    pub access_times: AccessTimes,
     pub truncate_gates: TruncateGates,
     point_reads: PointReads,
     proposal_credits: Arc<CreditPool>,
@@ -190,6 +192,8 @@ impl Leader {
         let view = store.get_view();
         let open_files =
             runtime.run_blocking(move || OPEN_FILES.scan_rows(&*view, &(), None, usize::MAX)).await?;
+        let view = store.get_view();
+        let resolution_seconds = runtime.run_blocking(move || load_resolution(&*view)).await?;
         let mut table = SessionTable::new(term, rows, runtime.get_boot_time());
         retentions.into_iter().for_each(|(session, files)| table.set_retained_files(session, Some(files)));
         open_files.into_iter().for_each(|((session, _), files)| table.load_open_files(session, files));
@@ -246,6 +250,7 @@ impl Leader {
             open_file_commits: Rounds::default(),
             snapshots: Snapshots::default(),
             removed_files: Mutex::default(),
+            access_times: AccessTimes::new(resolution_seconds),
             trash: Trash::new(options.trash_retention.unwrap_or(crate::DEFAULT_TRASH_RETENTION)),
             initial_revoked_names,
         }))

@@ -77,6 +77,7 @@ impl Conflicts {
             // No path leads to an unpublished tree.
             Change::Import(_) => return None,
             Change::ResetTimes(request) => (Some(request.file), Vec::new()),
+            Change::PurgeFiles(_, batch) => (None, batch.iter().map(|(parent, name, _)| (*parent, name.clone())).collect()),
             // Its files have no leases, as they have no names.
             Change::Undelete(Undelete { directory, entries, .. }) => {
                 (None, entries.iter().map(|(_, name)| (*directory, name.clone())).collect())
@@ -103,6 +104,13 @@ impl Conflicts {
             | Change::TrashOrphans(_)
             | Change::AdvanceTrashClock(_)
             | Change::EvictTrash(_)
+            // A recall would discard the caches of a job that has just begun to read.
+            | Change::RecordAccessTimes(_)
+            | Change::AddPolicy(_)
+            | Change::RemovePolicy(_)
+            | Change::RunPolicy(_)
+            | Change::QueuePolicyActions(..)
+            | Change::FinishPolicyRun(..)
             | Change::DiscardTrash(_)
             | Change::RetainFiles(_)
             | Change::ReleaseFiles(_)
@@ -113,7 +121,7 @@ impl Conflicts {
             | Change::SweepClients { .. } => return None,
         };
         let mut files = Vec::from_iter(file.into_iter().chain(names.iter().map(|(parent, _)| *parent)));
-        if matches!(change, Change::Undelete(_)) {
+        if matches!(change, Change::Undelete(_) | Change::PurgeFiles(..)) {
             files.dedup();
         }
         Some(Self {
@@ -123,6 +131,7 @@ impl Conflicts {
                 change,
                 Change::Unlink(_)
                     | Change::Rename(_)
+                    | Change::PurgeFiles(..)
                     | Change::RenameOverClosedFile(..)
                     | Change::RemoveDirectory(..)
                     | Change::ReplaceDirectory(..)

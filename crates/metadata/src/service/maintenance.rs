@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use futures::future::{join, join5, try_join_all};
+use futures::future::{join, join4, join5, try_join_all};
 use parking_lot::Mutex;
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::MetadataError;
@@ -28,7 +28,12 @@ impl Leader {
     pub async fn run_maintenance(&self, backup_schedule: Option<&BackupSchedule>) {
         join5(
             join(self.expire_sessions(), self.trim_open_files()),
-            join(self.maintain_quotas(), self.maintain_clock()),
+            join4(
+                self.maintain_quotas(),
+                self.maintain_clock(),
+                self.maintain_access_times(),
+                self.run_policies(),
+            ),
             join(self.sweep_clients(), self.sweep_imports()),
             join(self.delete_orphans(), self.maintain_trash()),
             self.run_periodic_backups(backup_schedule),

@@ -1,5 +1,6 @@
 //! Receives requests, and follows the store's leadership.
 
+mod access_times;
 mod administration;
 mod admission;
 mod backups;
@@ -23,6 +24,7 @@ mod page_leases;
 mod pending_work;
 mod permits;
 mod point_reads;
+mod policies;
 mod quota_usage;
 mod quotas;
 mod relay;

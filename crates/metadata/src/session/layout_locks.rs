@@ -54,6 +54,8 @@ pub(crate) struct LayoutLockIndex {
     retention_counts: FxHashMap<FileId, usize>,
     /// Orphans whose deletion is proposed. They take no new locks.
     deleted_orphans: FxHashSet<FileId>,
+    /// Files whose purge is proposed. A request for a lock is repeated until that has ended.
+    purged_files: FxHashSet<FileId>,
     files_without_writer: Vec<FileId>,
 }
 
@@ -247,6 +249,23 @@ impl LayoutLockIndex {
         } else if self.locked_orphans.remove(&file) {
             self.add_orphan(file);
         }
+    }
+
+    pub fn list_locked_files(&self) -> Vec<FileId> {
+        self.files.keys().copied().collect()
+    }
+
+    /// Returns false if `file` is in use. Otherwise it takes no lock until `end_purge`.
+    pub fn begin_purge(&mut self, file: FileId) -> bool {
+        !self.is_locked(file) && self.purged_files.insert(file)
+    }
+
+    pub fn is_being_purged(&self, file: FileId) -> bool {
+        self.purged_files.contains(&file)
+    }
+
+    pub fn end_purge(&mut self, files: &[FileId]) {
+        files.iter().for_each(|file| _ = self.purged_files.remove(file));
     }
 
     pub fn add_orphan(&mut self, file: FileId) {

@@ -28,15 +28,16 @@ use stripefs_controller_state::version::{
 use stripefs_layout::{ClientId, ClusterVersion, FileId, ServerId, SessionId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
-    Create, DiscardTrash, FileError, Link, MetadataError, Name, OpenSession, PauseMigrations, Rename,
-    RequestId, ResetTimes, SetAttributes, SetCopyCount, SetExtendedAttribute, SetFileLock, SetJobLimits,
-    SetQuota, SetStriping, StartArchiveAction, StartMigration, Undelete, Unlink,
+    AddPolicy, Create, DiscardTrash, FileError, Link, MetadataError, Name, OpenSession, PauseMigrations,
+    PolicyRun, RemovePolicy, Rename, RequestId, ResetTimes, RunPolicy, SetAttributes, SetCopyCount,
+    SetExtendedAttribute, SetFileLock, SetJobLimits, SetQuota, SetStriping, StartArchiveAction,
+    StartMigration, Undelete, Unlink,
 };
 use tables::{CAPABILITY_KEY, LEADER_TERM};
 
 use crate::failure::{Failure, Result};
 use crate::namespace::imports::{ImportChange, change_import};
-use crate::namespace::trash;
+use crate::namespace::{access_times, policy, trash};
 use crate::{RootDirectory, namespace, quota};
 
 /// Applies the commands of the metadata service and of the controller.
@@ -130,6 +131,15 @@ pub(crate) enum Change {
     AdvanceTrashClock(Duration),
     DiscardTrash(DiscardTrash),
     Undelete(Undelete),
+    /// Has the access time that each file's new one replaces.
+    RecordAccessTimes(Vec<(FileId, Timestamp)>),
+    AddPolicy(Box<AddPolicy>),
+    RemovePolicy(RemovePolicy),
+    RunPolicy(RunPolicy),
+    PurgeFiles(policy::RunIdentity, policy::PolicyBatch),
+    /// Like `PurgeFiles` for the other actions, which recall no leases.
+    QueuePolicyActions(policy::RunIdentity, policy::PolicyBatch),
+    FinishPolicyRun(policy::RunIdentity, PolicyRun),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,6 +186,9 @@ impl Change {
                     (request.new_parent, request.new_name.clone()),
                 ]
             }
+            Self::PurgeFiles(_, batch) => {
+                batch.iter().map(|(parent, name, _)| (*parent, name.clone())).collect()
+            }
             _ => Vec::new(),
         }
     }
@@ -213,9 +226,12 @@ impl Change {
             | Self::StartArchiveAction(StartArchiveAction { id, .. })
             | Self::Import(ImportChange::Begin(stripefs_protocol::import::BeginImport { id, .. }))
             | Self::EndLockWait(id)
+            | Self::RemovePolicy(RemovePolicy { id, .. })
+            | Self::RunPolicy(RunPolicy { id, .. })
             | Self::DiscardTrash(DiscardTrash { id, .. })
             | Self::Undelete(Undelete { id, .. })
             | Self::SetFileLock { request: SetFileLock { id, .. }, .. } => Some(*id),
+            Self::AddPolicy(request) => Some(request.id),
             Self::BeginTerm { .. }
             | Self::OpenSession { .. }
             | Self::EndSession(_)
@@ -225,6 +241,10 @@ impl Change {
             | Self::TrashOrphans(_)
             | Self::AdvanceTrashClock(_)
             | Self::EvictTrash(_)
+            | Self::RecordAccessTimes(_)
+            | Self::PurgeFiles(..)
+            | Self::QueuePolicyActions(..)
+            | Self::FinishPolicyRun(..)
             | Self::CountQuotaUsage { .. }
             | Self::CountLinkedFiles { .. }
             | Self::CountOrphans { .. }
@@ -292,6 +312,18 @@ pub(crate) fn begin_term(
     CAPABILITY_KEY.put_row(transaction, &(), &new_key);
     namespace::create_root(transaction, root, now)?;
     Ok(new_key)
+}
+
+/// Raises the version of an existing cluster, whose earlier reads have set no access time.
+pub(crate) fn finalize_upgrade(
+    transaction: &mut dyn Transaction,
+    version: ClusterVersion,
+    now: Timestamp,
+) -> Result<()> {
+    if version.is_current() && !get_cluster_version(transaction)?.is_current() {
+        tables::ACCESS_TRACKING_START.put_row(transaction, &(), &now);
+    }
+    Ok(raise_cluster_version(transaction, version)?)
 }
 
 fn encode_response<T: Serialize>(result: Result<T, impl Into<Failure>>) -> Result<Bytes> {
@@ -399,6 +431,18 @@ fn apply_change(
         Change::EvictTrash(files) => encode_response(trash::evict_files(transaction, &files)),
         Change::DiscardTrash(request) => encode_response(trash::discard_files(transaction, &request)),
         Change::Undelete(request) => encode_response(trash::undelete_files(transaction, &request, now)),
+        Change::RecordAccessTimes(files) => {
+            encode_response(access_times::record_access_times(transaction, &files, now))
+        }
+        Change::AddPolicy(request) => encode_response(policy::add_policy(transaction, *request, now)),
+        Change::RemovePolicy(request) => encode_response(policy::remove_policy(transaction, &request.name)),
+        Change::RunPolicy(request) => encode_response(policy::request_run(transaction, &request.name)),
+        Change::PurgeFiles(identity, batch) | Change::QueuePolicyActions(identity, batch) => {
+            encode_response(policy::apply_policy(transaction, &identity, &batch, now))
+        }
+        Change::FinishPolicyRun(identity, run) => {
+            encode_response(policy::finish_run(transaction, &identity, run))
+        }
         Change::RetainFiles(request) => encode_response(retentions::retain_files(transaction, request)),
         Change::ReleaseFiles(session) => encode_response(retentions::release_files(transaction, session)),
         Change::UpdateOpenFiles(updates) => {
@@ -421,7 +465,7 @@ fn apply_change(
             Ok(Bytes::new())
         }
         Change::Import(change) => change_import(transaction, change, now),
-        Change::FinalizeUpgrade => encode_response(raise_cluster_version(transaction, command_version)),
+        Change::FinalizeUpgrade => encode_response(finalize_upgrade(transaction, command_version, now)),
         Change::SweepRetentions => encode_response(retentions::sweep_retentions(transaction)),
         Change::SweepClients { after } => encode_response(replies::sweep_clients(transaction, after)),
     }

@@ -17,6 +17,7 @@ use super::retentions::RetentionRecord;
 use super::sessions::SessionRecord;
 use crate::namespace::import_entries::ImportedInode;
 use crate::namespace::imports::ImportRecord;
+use crate::namespace::policy::Policy;
 use crate::namespace::trash::{Account, AccountKey, QueuedFile, TrashRecord};
 use crate::namespace::{Inode, StoredEntry};
 use crate::quota::{Charge, QuotaRecord};
@@ -76,6 +77,9 @@ pub(crate) const TRASH_ACCOUNTS: Table<AccountKey, Account> = Table::new(63);
 pub(crate) const TRASH_CLOCK: Table<(), std::time::Duration> = Table::new(67);
 /// The files of each account, numbered from the oldest.
 pub(crate) const TRASH_QUEUES: Table<(AccountKey, u64), QueuedFile> = Table::new(64);
+pub(crate) const POLICIES: Table<Bytes, Policy> = Table::new(65);
+/// Since when opens set access times. A cluster that has never had an earlier version lacks this row.
+pub(crate) const ACCESS_TRACKING_START: Table<(), stripefs_layout::Timestamp> = Table::new(66);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Counters {

@@ -14,6 +14,7 @@ use super::consistency::*;
 use super::data_status::*;
 use super::jobs::*;
 use super::monitoring::*;
+use super::policy::*;
 use super::quota::*;
 use super::scheduling::*;
 use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, SetSlowdownBudget, TargetUsage};
@@ -80,6 +81,11 @@ define_requests! {
         SetJobLimits => (),
         ListJobLimits => Vec<(JobSubject, JobLimits)>,
         ListReferringPrimaries => ReferringPrimaries,
+        AddPolicy => (),
+        RemovePolicy => (),
+        RunPolicy => u64,
+        ListPolicies => Vec<PolicyStatus>,
+        PreviewPolicy => PolicyPreview,
     }
 }
 

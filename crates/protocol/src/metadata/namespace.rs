@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use stripefs_layout::{ClientId, FileId, Geometry, SessionId, Striping, Timestamp};
 
 use super::{
-    DiscardTrash, FindFiles, FoundEntry, GetQuotas, LayoutGrant, ListTrash, MetadataError, MetadataRequest,
-    Undelete,
+    DiscardTrash, FindFiles, FindFilesExtended, FoundEntry, GetQuotas, LayoutGrant, ListTrash, MetadataError,
+    MetadataRequest, Undelete,
 };
 use crate::{AccessMode, OpenPermit, define_requests};
 
@@ -46,6 +46,7 @@ define_requests! {
         ListTrash => super::TrashPage,
         Undelete => (),
         DiscardTrash => (),
+        FindFilesExtended => Vec<FoundEntry>,
     }
 }
 

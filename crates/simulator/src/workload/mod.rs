@@ -4,6 +4,7 @@ mod cancellation;
 pub(crate) mod eviction;
 mod mount;
 pub(crate) mod namespace;
+pub(crate) mod purge;
 pub(crate) mod trash;
 
 use std::ops::Range;

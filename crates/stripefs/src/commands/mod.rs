@@ -6,6 +6,7 @@ mod inspection;
 mod job;
 mod nodes;
 mod placement;
+mod policy;
 mod quota;
 mod runtime;
 mod setup;
@@ -94,6 +95,9 @@ enum Command {
     /// Limit Slurm jobs and users, and show what a job has done
     #[command(subcommand)]
     Job(job::JobCommand),
+    /// Manage rules that purge, archive, release and migrate files
+    #[command(subcommand)]
+    Policy(policy::PolicyCommand),
     /// List and empty the trash, which keeps removed files for a day
     #[command(subcommand)]
     Trash(trash::TrashCommand),
@@ -150,6 +154,7 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
         Command::Find(arguments) => run_async(arguments.run_command(&selector)),
         Command::Quota(command) => run_async(command.run_command(&selector)),
         Command::Job(command) => run_async(command.run_command(&selector)),
+        Command::Policy(command) => run_async(command.run_command(&selector)),
         Command::Trash(command) => run_async(command.run_command(&selector)),
         Command::Undelete(arguments) => run_async(arguments.run_command(&selector)),
         Command::Df(arguments) => run_async(arguments.run_command(&selector)),

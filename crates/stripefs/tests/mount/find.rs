@@ -32,7 +32,8 @@ fn find_prints_the_same_paths_as_gnu_find() {
     for (name, size, age_hours) in [("empty", 0, 1), ("d/new\nline", 1024, 30), ("d/d/old", 1025, 50)] {
         let file = File::create(root.join(name)).unwrap();
         file.set_len(size).unwrap();
-        file.set_modified(SystemTime::now() - Duration::from_hours(age_hours)).unwrap();
+        let time = SystemTime::now() - Duration::from_hours(age_hours);
+        file.set_times(fs::FileTimes::new().set_modified(time).set_accessed(time)).unwrap();
     }
     chown(root.join("d/d/old"), Some(5001), None).unwrap();
     let _writer = open_file(&root.join("open"));
@@ -46,6 +47,10 @@ fn find_prints_the_same_paths_as_gnu_find() {
         "--size 2k",
         "--size 1k --type f",
         "--mtime +1",
+        "--atime +1",
+        "--ctime -1 --type f",
+        "--name o*",
+        "--name *[1-3]5 --type l",
         "--mtime 1",
         "--mtime -1 --type f",
     ] {
@@ -80,7 +85,9 @@ fn find_shows_only_what_the_user_may_list() {
         fs::set_permissions(root.join(format!("{mode:o}")), Permissions::from_mode(mode)).unwrap();
     }
     let list_matches = |filter: FileFilter, cursor| {
-        let entries = run_as_user(5001, &[], &root, || find_files(".".as_ref(), &filter, cursor)).unwrap();
+        let entries =
+            run_as_user(5001, &[], &root, || find_files(".".as_ref(), &filter, &Default::default(), cursor))
+                .unwrap();
         let denied_count =
             entries.iter().filter(|entry| entry.subtree == SubtreeStatus::AccessDenied).count();
         let matches =

@@ -32,6 +32,7 @@ mod outage;
 mod own_calls;
 mod page_reads;
 mod permissions;
+mod policies;
 mod posix;
 mod quota;
 mod reply_trap;

@@ -26,6 +26,7 @@ mod old_state;
 mod own_changes;
 mod page_leases;
 mod paths;
+mod policies;
 mod quotas;
 mod rebalance;
 mod restripe;

@@ -17,7 +17,9 @@ use stripefs_cli_common::location::{FailureCounter, FileAccess, Location};
 use stripefs_cli_common::owner::parse_user;
 use stripefs_cli_common::server_list::ServerIds;
 use stripefs_layout::Timestamp;
-use stripefs_protocol::metadata::{FileError, FileFilter, FileKind, SubtreeStatus};
+use stripefs_protocol::metadata::{
+    ArchiveCondition, FileError, FileFilter, FileKind, FilterExtension, SubtreeStatus, matches_pattern,
+};
 use stripefs_terminal::output::{escape_control_characters, escape_path, print_bytes};
 use stripefs_terminal::size::parse_size;
 
@@ -31,7 +33,7 @@ const TIME_UNITS: [(char, i64); 6] =
 #[derive(Args)]
 #[command(after_help = "Examples:
   stripefs find /mnt/scratch --user 1001 --size +1G
-  stripefs find /mnt/scratch --type f --mtime +30 --print0 | xargs -0 rm
+  stripefs find /mnt/scratch --type f --atime +30 --ctime +30 --name *.nc
   stripefs find stripefs:/ --ost 4-7 --print0 | stripefs migrate -0")]
 pub struct FindArguments {
     /// f regular file, d directory, l symbolic link, p FIFO, s socket, b block device, c character device
@@ -46,6 +48,21 @@ pub struct FindArguments {
     /// Modified more than (+), less than (-), or exactly N whole days ago; or with a suffix s, m, h, d, w or y
     #[arg(short = 'M', long, value_name = "[+-]N", allow_hyphen_values = true, value_parser = parse_age_range)]
     mtime: Option<RangeInclusive<i64>>,
+    /// Like --mtime, for the last read, which may be recorded up to a day early
+    #[arg(short = 'A', long, value_name = "[+-]N", allow_hyphen_values = true, value_parser = parse_age_range)]
+    atime: Option<RangeInclusive<i64>>,
+    /// Like --mtime, for the last change of the data or the attributes
+    #[arg(short = 'C', long, value_name = "[+-]N", allow_hyphen_values = true, value_parser = parse_age_range)]
+    ctime: Option<RangeInclusive<i64>>,
+    /// The last component of the path matches this shell pattern
+    #[arg(short, long, value_name = "PATTERN")]
+    name: Option<std::ffi::OsString>,
+    /// Has a replica or a shard in this pool
+    #[arg(short, long)]
+    pool: Option<String>,
+    /// unarchived, archived (with a current copy), dirty (changed since) or released
+    #[arg(long, value_name = "STATE", value_parser = parse_archive_condition)]
+    archive_state: Option<ArchiveCondition>,
     /// Has a replica or a shard on one of these servers, such as 1,4-7
     #[arg(short = 'O', long, value_name = "IDS")]
     ost: Option<ServerIds>,
@@ -73,11 +90,21 @@ fn parse_kind(text: &str) -> Result<FileKind> {
     })
 }
 
+fn parse_archive_condition(text: &str) -> Result<ArchiveCondition> {
+    Ok(match text {
+        "unarchived" => ArchiveCondition::Unarchived,
+        "archived" => ArchiveCondition::Archived,
+        "dirty" => ArchiveCondition::Dirty,
+        "released" => ArchiveCondition::Released,
+        _ => bail!("expected unarchived, archived, dirty or released"),
+    })
+}
+
 fn split_sign(text: &str) -> (&str, &str) {
     text.split_at(text.starts_with(['+', '-']).into())
 }
 
-fn parse_size_range(text: &str) -> Result<RangeInclusive<u64>> {
+pub fn parse_size_range(text: &str) -> Result<RangeInclusive<u64>> {
     let (sign, magnitude) = split_sign(text);
     let size = parse_size(magnitude)?;
     let suffix = magnitude.trim_start_matches(|character: char| !character.is_ascii_alphabetic());
@@ -114,20 +141,32 @@ fn parse_age_range(text: &str) -> Result<RangeInclusive<i64>> {
 }
 
 impl FindArguments {
-    fn build_filter(&self) -> FileFilter {
+    fn build_filter(&self) -> (FileFilter, FilterExtension) {
         let now = Timestamp::from(SystemTime::now()).seconds;
         let convert_ages =
             |ages: &RangeInclusive<i64>| now.saturating_sub(*ages.end())..=now.saturating_sub(*ages.start());
         let mut servers = self.ost.clone().unwrap_or_default().0;
         servers.sort_unstable();
         let runs = servers.chunk_by(|first, second| first.0 + 1 == second.0);
-        FileFilter {
+        let filter = FileFilter {
             kind: self.kind,
             uid: self.user,
             size: self.size.clone(),
             modification_seconds: self.mtime.as_ref().map(convert_ages),
             servers: runs.map(|run| run[0]..=run[run.len() - 1]).collect(),
-        }
+        };
+        let extension = FilterExtension {
+            access_seconds: self.atime.as_ref().map(convert_ages),
+            change_seconds: self.ctime.as_ref().map(convert_ages),
+            pool: self.pool.clone(),
+            archive: self.archive_state,
+        };
+        (filter, extension)
+    }
+
+    fn matches_name(&self, path: &Path) -> bool {
+        let name = path.file_name().unwrap_or(path.as_os_str());
+        self.name.as_ref().is_none_or(|pattern| matches_pattern(pattern.as_bytes(), name.as_bytes()))
     }
 
     fn write_path(&self, output: &mut Vec<u8>, path: &Path) -> std::io::Result<()> {
@@ -148,9 +187,9 @@ impl FindArguments {
         root: &Location,
         failures: &mut FailureCounter,
     ) -> Result<()> {
-        let filter = self.build_filter();
+        let (filter, extension) = self.build_filter();
         let fetch_page = async |(path, cursor): (PathBuf, _)| {
-            (path, access.find_files(root, filter.clone(), cursor).await)
+            (path, access.find_files(root, filter.clone(), extension.clone(), cursor).await)
         };
         let (mut cursors, mut pages) = (vec![(root.get_argument(), None)], FuturesOrdered::new());
         loop {
@@ -162,7 +201,7 @@ impl FindArguments {
                 ancestors.truncate(entry.depth.into());
                 let name = OsStr::from_bytes(&entry.name.0);
                 let path = ancestors.last().map_or_else(|| start_path.clone(), |parent| parent.join(name));
-                if entry.is_match == Some(true) {
+                if entry.is_match == Some(true) && self.matches_name(&path) {
                     self.write_path(&mut output, &path)?;
                 }
                 match entry.subtree {

@@ -1,0 +1,165 @@
+//! Which files a policy selects. The scan and the command share this.
+
+use std::collections::BTreeSet;
+
+use stripefs_consensus::View;
+use stripefs_controller_state::record::archive::ArchiveJob;
+use stripefs_controller_state::record::tables::{FILES, MIGRATIONS};
+use stripefs_controller_state::record::{FileRecord, SealState};
+use stripefs_layout::{FileId, TargetId, Timestamp};
+use stripefs_protocol::metadata::*;
+
+use super::{Policy, ROOT_USER};
+use crate::failure::Result;
+use crate::namespace::access_times::{compute_max_lag, compute_resolution, get_tracking_start};
+use crate::namespace::find::{list_pool_targets, list_targets};
+use crate::namespace::{Inode, find_files};
+use crate::state::tables::INODES;
+
+pub(crate) struct Selector<'a> {
+    policy: &'a Policy,
+    now: Timestamp,
+    tracking_start: i64,
+    source_targets: Option<BTreeSet<TargetId>>,
+    destination_targets: BTreeSet<TargetId>,
+}
+
+impl<'a> Selector<'a> {
+    pub fn new(view: &dyn View, policy: &'a Policy, now: Timestamp) -> Result<Self> {
+        Ok(Self {
+            policy,
+            now,
+            tracking_start: get_tracking_start(view)?,
+            source_targets: policy
+                .rule
+                .pool
+                .as_ref()
+                .map(|pool| list_pool_targets(view, pool))
+                .transpose()?,
+            destination_targets: match &policy.rule.action {
+                PolicyAction::Migrate { destination_pool } => list_pool_targets(view, destination_pool)?,
+                _ => BTreeSet::new(),
+            },
+        })
+    }
+
+    /// The change time covers a file that was just copied in with its old times.
+    fn compute_last_use(&self, inode: &Inode, record: &FileRecord) -> i64 {
+        let change_seconds = record.modification_time.max(record.change_time).max(inode.change_time).seconds;
+        let access_seconds = inode.access_time.seconds.max(self.tracking_start);
+        let add_lag = |resolution| access_seconds.saturating_add(compute_max_lag(resolution).into());
+        match self.policy.rule.action {
+            PolicyAction::Archive => change_seconds,
+            // The latest time at which a read may have left no trace. Before this rule, the resolution may have been a day.
+            PolicyAction::Purge => {
+                let earlier_bound = add_lag(compute_resolution(None)).min(self.policy.creation_time.seconds);
+                change_seconds.max(earlier_bound).max(add_lag(self.policy.get_resolution_seconds()))
+            }
+            _ => change_seconds.max(access_seconds),
+        }
+    }
+
+    /// Returns the rows of `file` if it meets the conditions that do not depend on the action or the time.
+    fn load_matching_file(
+        &self,
+        view: &dyn View,
+        name: &Name,
+        file: FileId,
+    ) -> Result<Option<(Inode, FileRecord)>> {
+        let rule = &self.policy.rule;
+        if rule.name_pattern.as_ref().is_some_and(|pattern| !matches_pattern(&pattern.0, &name.0)) {
+            return Ok(None);
+        }
+        Ok(INODES.get_row(view, &file)?.zip(FILES.get_row(view, &file)?).filter(|(inode, record)| {
+            let has_target =
+                |targets: &BTreeSet<_>| list_targets(record).any(|target| targets.contains(&target));
+            record.seal_state == SealState::Sealed
+                && rule.uid.is_none_or(|uid| uid == inode.uid)
+                && rule.size.as_ref().is_none_or(|range| range.contains(&record.size))
+                && self.source_targets.as_ref().is_none_or(has_target)
+        }))
+    }
+
+    fn select_rows(
+        &self,
+        parent: FileId,
+        name: &Name,
+        inode: &Inode,
+        record: &FileRecord,
+    ) -> Option<PolicyCandidate> {
+        let needs_action = match self.policy.rule.action {
+            PolicyAction::Purge => true,
+            PolicyAction::Archive => {
+                record.get_clean_copy().is_none() && record.size > 0 && !record.is_released()
+            }
+            PolicyAction::Release { .. } => record.get_clean_copy().is_some() && !record.is_released(),
+            PolicyAction::Migrate { .. } => {
+                !record.is_released()
+                    && list_targets(record).any(|target| !self.destination_targets.contains(&target))
+            }
+        };
+        let is_idle =
+            record.queued_migrations.is_empty() && record.migration.is_none() && record.get_fill().is_none();
+        let last_use_seconds = self.compute_last_use(inode, record);
+        let age_seconds = i64::from(self.policy.rule.age_seconds);
+        // Times are rounded down, so only a greater difference proves the age.
+        let is_old = age_seconds == 0 || self.now.seconds.saturating_sub(last_use_seconds) > age_seconds;
+        (needs_action && is_idle && is_old).then(|| PolicyCandidate {
+            parent,
+            name: name.clone(),
+            file: inode.file,
+            bytes: record.stored_bytes,
+            freed_bytes: 0,
+            last_use_seconds,
+        })
+    }
+
+    pub(super) fn select_file(
+        &self,
+        view: &dyn View,
+        parent: FileId,
+        name: &Name,
+        file: FileId,
+    ) -> Result<Option<PolicyCandidate>> {
+        let rows = self.load_matching_file(view, name, file)?;
+        Ok(rows.and_then(|(inode, record)| self.select_rows(parent, name, &inode, &record)))
+    }
+
+    /// `count_freed_bytes` returns what a release of a file frees.
+    pub fn scan_page(
+        &self,
+        view: &dyn View,
+        cursor: Option<SearchCursor>,
+        count_freed_bytes: impl Fn(&FileRecord) -> u64,
+    ) -> Result<PolicyPage> {
+        let filter = FileFilter { kind: Some(FileKind::Regular), ..FileFilter::default() };
+        let request = FindFiles { user: ROOT_USER.clone(), root: self.policy.rule.directory, cursor, filter };
+        let is_release = matches!(self.policy.rule.action, PolicyAction::Release { .. });
+        let (mut page, mut ancestors) = (PolicyPage::default(), Vec::new());
+        for entry in find_files(view, &request, &FilterExtension::default())? {
+            ancestors.truncate(entry.depth.into());
+            if let SubtreeStatus::Incomplete(cursor) = entry.subtree {
+                page.cursors.push(cursor);
+            }
+            if let Some(&parent) = ancestors.last().filter(|_| entry.is_match == Some(true))
+                && let Some((inode, record)) = self.load_matching_file(view, &entry.name, entry.file)?
+            {
+                let count_bytes = || if is_release { count_freed_bytes(&record) } else { 0 };
+                if let Some(candidate) = self.select_rows(parent, &entry.name, &inode, &record) {
+                    page.candidates.push(PolicyCandidate { freed_bytes: count_bytes(), ..candidate });
+                } else if is_release && has_queued_release(view, &record)? {
+                    page.queued_bytes = page.queued_bytes.saturating_add(count_bytes());
+                }
+            }
+            ancestors.push(entry.file);
+        }
+        Ok(page)
+    }
+}
+
+fn has_queued_release(view: &dyn View, record: &FileRecord) -> Result<bool> {
+    let Some(id) = record.queued_migrations.last() else { return Ok(false) };
+    Ok(MIGRATIONS
+        .get_row(view, id)?
+        .is_some_and(|report| report.intent.get_archive_job() == Some(&ArchiveJob::Release)))
+}

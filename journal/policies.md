@@ -1,0 +1,34 @@
+# Access times and policies
+
+**Decision.** The leader records opens in batches, and runs the rules itself. The command that acts on a file evaluates the rule again.
+
+## Problem
+
+Reads set no access time, so a purge by age selected files that had just been read. Nothing archived or released files by itself.
+
+## Options
+
+None of the rejected options was built.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| When an open is recorded | If the stored time is a day old | Also at the first read after a change, as `relatime` does. Every checkpoint that is read back would rewrite its inode, and `stat` would change a second after most reads. |
+| A read that left no trace | A purge adds the longest lag to each access time. | Taking the stored time as exact. A file read 23 hours after its last update would be purged almost a day early. |
+| Purges with a short age | They lower the resolution to a quarter of their age. Before a rule's creation, the lag counts as a day. | A minimum age of several days. Nobody could try a rule. |
+| Cached attributes | They keep the old access time. | A recall of the leases, which would discard the caches of a job that has just opened its input. |
+| A change after the scan | Apply runs the scan's own selection again, and checks the name and the ancestors. | Comparing a generation and times. That misses a directory that was moved out of the tree. |
+| An open after the scan | A fence in the leader's lock table, from the check until the commit | A check alone. The recall of the directory's leases can take seconds, in which an open would succeed. |
+| A step of the clock | An overdue purge is suspended. | Relying on the trash, which holds 5% of a pool, while a wrong year selects all files. |
+| Where rules run | On the leader, with their state in one row each | A command under cron, which needs a credential on some machine and its own failover. |
+| `find --name` | The command matches the names. | The leader: a mount passes a query as an attribute name of at most 255 bytes. |
+
+
+## Times
+
+From the runs in [trash.md](trash.md#times).
+
+| Files | `find --atime` | `policy run --dry-run` | A purge |
+|--:|--:|--:|--:|
+| 1,000 | 0.30 s | 0.33 s | 0.77 s |
+| 20,000 | 0.35 s | 0.51 s | 1.9 s |
+| 150,000 | 0.62 s | 2.7 s | 27 s |
