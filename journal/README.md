@@ -43,6 +43,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Speed of coded writes and reads](coded-path.md)
 - [CPU time and latency of the default write path](data-path.md)
 - [When a file gets groups, and how coded data fills a pool](coding-groups.md)
+- [How many objects and shards a file gets](layout-width.md)
 - [Small records](small-records.md)
 - [Scheduling a hard disk's reads](disk-scheduler.md)
 - [Small records on hard disks](hard-disk-reads.md)
