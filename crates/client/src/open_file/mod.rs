@@ -102,6 +102,8 @@ pub(crate) struct OpenFile {
     snapshots: Rounds<Arc<Snapshot>, Error>,
     /// The end of the last append that a query of the size has waited for in vain.
     stalled_append_end: std::sync::atomic::AtomicU64,
+    /// The last read from the known size or beyond has found no data.
+    has_read_past_end: std::sync::atomic::AtomicBool,
     locks: Mutex<LockTable>,
     /// The user and the epoch of each open handle that holds or has lost an exclusive lock, by the handle's number.
     pub(crate) locking_handles: Mutex<std::collections::BTreeMap<u64, (u32, LockEpoch)>>,
@@ -142,6 +144,7 @@ impl OpenFile {
             restores: Rounds::default(),
             snapshots: Rounds::default(),
             stalled_append_end: Default::default(),
+            has_read_past_end: Default::default(),
             locks: Mutex::default(),
             locking_handles: Mutex::default(),
             recovered_numbers: Arc::default(),

@@ -316,6 +316,12 @@ impl OpenFile {
                     }
                     target.server.clock.record_sample(response.clock, context.runtime.get_boot_time());
                     let (range, size) = Footprint::new(&mutation.operation).get_effect(response.offset);
+                    // A read below this size then needs no query of the other objects.
+                    if matches!(mutation.operation, Operation::Write { .. })
+                        && attempt.effective_generation == Some(view.get_generation())
+                    {
+                        view.raise_known_size(size);
+                    }
                     let size = ReachedSize::new(attempt.effective_generation, size);
                     self.publish_mutation(&view, object, (range, size), &response.subscriptions);
                     return Ok(Outcome::Applied { offset: response.offset });

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use futures::{StreamExt, stream};
+use futures::future::{OptionFuture, maybe_done, pending};
+use futures::{FutureExt, StreamExt, stream};
 use stripefs_coding::ByteChain;
 use stripefs_layout::{ObjectId, Piece};
 use stripefs_protocol::storage::{Read, ReadResponse};
@@ -140,10 +142,39 @@ impl OpenFile {
     ) -> Result<Option<ByteChain>> {
         // A size proves a hole only for a read that starts after the file has reached it.
         let known_size = view.get_known_size();
-        let Some(response) = self.read_object(view, object, range.clone()).await? else { return Ok(None) };
+        let is_size_shared =
+            |size| !view.is_sealed && (view.objects.len() > 1 || view.is_unit_boundary(size));
+        // Data sieving reads at the end before each write, so after one such read the size is queried beside the next.
+        let is_past_known_size = known_size <= range.start && is_size_shared(known_size);
+        let mut size_query = (is_past_known_size && self.has_read_past_end.load(Relaxed))
+            .then(|| Box::pin(maybe_done(self.query_whole_records())));
+        let response = tokio::select! {
+            biased;
+            response = self.read_object(view, object, range.clone()) => response?,
+            never = OptionFuture::from(size_query.as_mut()).then(|_| pending()) => never,
+        };
+        let Some(response) = response else { return Ok(None) };
         view.raise_known_size(response.size);
         let size = known_size.max(response.size);
-        if size < range.end && !view.is_sealed && (view.objects.len() > 1 || view.is_unit_boundary(size)) {
+        if is_past_known_size {
+            self.has_read_past_end.store(size <= range.start, Relaxed);
+        }
+        let wait_for_new_generation =
+            || self.wait_for_view(|current| current.get_generation() != view.get_generation());
+        if let Some(mut query) = size_query.filter(|_| size <= range.start) {
+            tokio::select! {
+                biased;
+                () = &mut query => {}
+                () = wait_for_new_generation() => return Ok(None),
+            }
+            match query.as_mut().take_output() {
+                // A larger size is known from now on, so the repetition can prove a hole.
+                Some(Ok(snapshot)) => return Ok((snapshot.size <= range.start).then(ByteChain::default)),
+                Some(Err(error)) if !error.is_file_end_lost() => return Err(error),
+                _ => {}
+            }
+        }
+        if size < range.end && is_size_shared(size) {
             // If no other object is longer now, none was at the time of the read.
             let snapshot = tokio::select! {
                 biased;
@@ -153,7 +184,7 @@ impl OpenFile {
                     snapshot => snapshot?,
                 },
                 // A snapshot of the next generation would only shorten the time in which the read can be repeated.
-                () = self.wait_for_view(|current| current.get_generation() != view.get_generation()) => return Ok(None),
+                () = wait_for_new_generation() => return Ok(None),
             };
             if snapshot.view.get_generation() != view.get_generation()
                 || snapshot.get_size_without(object) > size.max(range.start)
