@@ -475,6 +475,18 @@ impl File {
         self.change_attributes(&self.user, changes).await.map(drop)
     }
 
+    /// Returns whether it has done the work of [`Self::set_size`], which it may if `size` is the file's size.
+    #[doc(hidden)]
+    pub async fn truncate_to_same_size(&self, size: u64) -> bool {
+        self.trace_call("truncate_to_same_size", async {
+            let Ok(handle) = self.get_writable_handle() else { return false };
+            let truncate = Box::pin(handle.file.truncate_to_same_size(size, handle.lock_epoch));
+            // The change has no effect on the content, so the general path may repeat it after any error.
+            handle.run_change(truncate).await.unwrap_or(false)
+        })
+        .await
+    }
+
     /// Like [`Client::set_attributes`], but a new size fails with [`Error::LockLost`] if this handle was open
     /// when the session lost its locks on the file.
     pub async fn set_attributes(&self, user: &User, changes: AttributeChanges) -> Result<Attributes> {

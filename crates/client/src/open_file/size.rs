@@ -5,11 +5,12 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use stripefs_layout::{ObjectId, Timestamp};
 use stripefs_protocol::metadata::{Attributes, FileTotals, ResetTimes};
-use stripefs_protocol::storage::{StatObject, StatResponse};
+use stripefs_protocol::storage::{Operation, StatObject, StatResponse};
 use stripefs_rpc::Lane;
 
-use super::OpenFile;
+use super::mutate::{Mutation, Outcome};
 use super::view::{LayoutView, ObjectView};
+use super::{LockEpoch, OpenFile};
 use crate::Result;
 
 pub(super) const MAX_CONCURRENT_STAT_COUNT: usize = 256;
@@ -146,6 +147,28 @@ impl OpenFile {
             Some(attributes) => Ok(attributes.size),
             None => Ok(self.query_layout_and_size().await?.1),
         }
+    }
+
+    /// Performs a truncate to `size` if that is the file's size, and returns whether it is. Every rank of an MPI-IO
+    /// program sends one. It changes only the times, so one object can record it, and no layout is revoked.
+    pub(crate) async fn truncate_to_same_size(
+        self: &Arc<Self>,
+        size: u64,
+        lock_epoch: LockEpoch,
+    ) -> Result<bool> {
+        let is_possible = |view: &LayoutView| view.is_writable_inline(0..0) && !view.has_privileges;
+        let view = self.get_view();
+        if !is_possible(&view) || view.objects.is_empty() || view.get_known_size() > size {
+            return Ok(false);
+        }
+        let snapshot = self.query_whole_records().await?;
+        let view = &snapshot.view;
+        let object = view.objects.first().filter(|_| snapshot.size == size && is_possible(view));
+        let Some(object) = object.map(|object| object.route.object) else { return Ok(false) };
+        // A size of 0 undoes no truncate that follows the snapshot.
+        let mutation =
+            Mutation { object, operation: Operation::Extend { size: 0 }, capability: None, lock_epoch };
+        Ok(matches!(self.apply_mutation(mutation).await?, Outcome::Applied { .. }))
     }
 
     pub(crate) async fn poll_size_and_modification_time(self: &Arc<Self>) -> Result<(u64, Timestamp)> {

@@ -5,10 +5,11 @@ use stripefs_consensus::{StoreError, Transaction, View};
 use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE, Placement, Striping, Timestamp};
 use stripefs_protocol::metadata::{DELETED_FILE_REASON, FileError, MetadataError};
 
-use crate::UpdateError;
 use crate::migration::abort::abort_all_migrations;
+use crate::record::archive::ArchiveRecord;
 use crate::record::tables::{FILES, SERVERS};
 use crate::record::{FileRecord, FileUpdate, SealState};
+use crate::{UpdateError, get_cluster_version};
 
 /// The attributes of a regular file that follow from its data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,10 +89,19 @@ pub fn truncate_file(
     if size > MAX_FILE_SIZE {
         return Err(FileError::FileTooLarge.into());
     }
+    let is_current = get_cluster_version(transaction)?.is_current();
     let mut update = FileUpdate::load(transaction, file)?;
     update.delete_proven_size()?;
     let record = &mut update.record;
-    record.start_barrier(Some(size), true);
+    // Every rank of an MPI-IO program truncates the new file, which changes only its times.
+    let is_new = record.objects.is_empty()
+        && record.backing.is_none()
+        && record.archive == ArchiveRecord::default()
+        && record.migration.is_none()
+        && record.queued_migrations.is_empty();
+    if !(is_current && is_new && size == record.size) {
+        record.start_barrier(Some(size), true);
+    }
     record.size = size;
     record.stored_bytes = record.stored_bytes.min(size);
     (record.modification_time, record.change_time) = (now, now);

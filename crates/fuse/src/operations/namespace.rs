@@ -10,6 +10,15 @@ use crate::convert::{to_errno, to_fuse_attributes};
 use crate::kernel_inode::{ChangeExtent, LockHolder, LockedRequest, SECRET_DIRECTORY};
 use crate::request::Caller;
 
+/// Returns the size if `changes` are those of `ftruncate`.
+fn find_plain_truncate(changes: &AttributeChanges) -> Option<u64> {
+    let AttributeChanges { size, clears_privileges, .. } = *changes;
+    let modification_time = changes.modification_time.and(Some(TimeChange::Now));
+    size.filter(|_| {
+        *changes == AttributeChanges { size, modification_time, clears_privileges, ..Default::default() }
+    })
+}
+
 impl FileSystem {
     pub(crate) async fn look_up_name(
         &self,
@@ -124,10 +133,16 @@ impl FileSystem {
         }
         let extent = changes.size.map(|size| ChangeExtent::Truncate { size });
         let change = Box::pin(async {
-            match open_file {
-                Some(open_file) => open_file.file.set_attributes(&user, changes).await,
-                None => self.client.set_attributes(&user, file, changes, false).await,
+            let Some(open_file) = open_file else {
+                return self.client.set_attributes(&user, file, changes, false).await;
+            };
+            // A resent request must learn the result of its predecessor's truncate.
+            if let Some(size) = find_plain_truncate(&changes).filter(|_| !caller.is_resent)
+                && open_file.file.truncate_to_same_size(size).await
+            {
+                return open_file.file.get_attributes().await;
             }
+            open_file.file.set_attributes(&user, changes).await
         });
         let result = match extent {
             Some(extent) => inode.run_change(extent, change).await,

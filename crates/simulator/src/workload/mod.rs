@@ -421,14 +421,21 @@ impl Workload {
                 self.run_mutation(client, file, Operation::Punch { range }, call).await
             }
             CallKind::Truncate => {
-                let size = if random.draw_bool(0.2) { 0 } else { offset };
-                self.run_mutation(
-                    client,
-                    file,
-                    Operation::Truncate { size },
-                    handle.set_size(convert_to_bytes(size)),
-                )
-                .await
+                let size = match (random.draw_bool(0.2), offset % 4) {
+                    (true, _) => 0,
+                    (false, 0) => file.recent_size.load(Relaxed),
+                    (false, _) => offset,
+                };
+                // As a mount performs `ftruncate`.
+                let call = async {
+                    let size = convert_to_bytes(size);
+                    if handle.truncate_to_same_size(size).await {
+                        Ok(())
+                    } else {
+                        handle.set_size(size).await
+                    }
+                };
+                self.run_mutation(client, file, Operation::Truncate { size }, call).await
             }
             CallKind::Extend => {
                 let call =

@@ -21,6 +21,7 @@ mod hot_files;
 mod import;
 mod inventory;
 mod jobs;
+mod mpi_io;
 mod no_spare_domain;
 mod old_state;
 mod own_changes;
