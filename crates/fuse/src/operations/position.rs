@@ -297,7 +297,8 @@ impl FileSystem {
             open_file.transfers.record_thread(thread, main_thread);
             None
         };
-        if let Some(main_thread) = main_thread {
+        // Only an asynchronous request can outlive its process, and the check costs a system call in each poll.
+        if let Some(main_thread) = main_thread.filter(|_| is_direct || !*IS_BUFFERED_IO_SYNCHRONOUS) {
             caller.set_process(main_thread);
         }
         if caller.is_orphaned_write() {
