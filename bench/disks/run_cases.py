@@ -20,7 +20,7 @@ BENCH_DIRECTORY = Path(__file__).resolve().parent.parent
 MOUNT_COUNT = 4
 CASE_TIMEOUT_S = 600
 REQUEST_LIMIT_PATH = Path("/proc/sys/fs/fuse/max_pages_limit")
-PACKAGED_REQUEST_LIMIT = 2048
+PACKAGED_REQUEST_LIMIT = 4096
 # The most that a disk stores, as a multiple of its share of the file: parity, and the shards of drained servers.
 STORED_SIZE_FACTOR = 1.75
 COUNTER_NAMES = ("seek_count", "flush_count", "written_bytes", "read_bytes", "busy_s")

@@ -20,7 +20,7 @@ use crate::request::RequestRunner;
 use crate::request_buffers::RequestBuffers;
 
 /// The kernel lowers this to `fs.fuse.max_pages_limit`, which is 1 MiB unless an administrator raises it.
-const MAX_REQUEST_SIZE: u32 = 8 << 20;
+pub(crate) const MAX_REQUEST_SIZE: u32 = 16 << 20;
 /// Bounds the asynchronous calls, write-backs and releases in flight. Those that wait for one unreachable file delay
 /// all others once they reach it.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 8192;

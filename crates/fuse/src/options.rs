@@ -8,8 +8,12 @@ use stripefs_client::WaitPolicy;
 
 /// The file system type is `fuse.stripefs`.
 const SUBTYPE: &str = "stripefs";
-/// A session thread copies and checksums about 3 GB/s. Each further idle thread adds wake-up latency.
-const MAX_SESSION_THREAD_COUNT: usize = 4;
+/// A session thread copies and checksums about 1.7 GB/s, so this many fill 100 Gbit/s. Each keeps a request's buffer in memory.
+const MAX_SESSION_THREAD_COUNT: usize = 8;
+/// Beyond this count, threads are added only with [`CORES_PER_SESSION_THREAD`], since idle ones add wake-up latency.
+const BASE_SESSION_THREAD_COUNT: usize = 4;
+/// The rest of a write's work occupies about this many. See `journal/data-path.md`.
+const CORES_PER_SESSION_THREAD: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MountOptions {
@@ -146,7 +150,9 @@ impl MountOptions {
         ];
         config.acl = if self.allows_other_users { SessionACL::All } else { SessionACL::Owner };
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        config.n_threads = Some(core_count.clamp(2, MAX_SESSION_THREAD_COUNT));
+        let min_count = core_count.clamp(2, BASE_SESSION_THREAD_COUNT);
+        config.n_threads =
+            Some((core_count / CORES_PER_SESSION_THREAD).clamp(min_count, MAX_SESSION_THREAD_COUNT));
         config
     }
 }

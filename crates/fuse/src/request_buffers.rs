@@ -15,6 +15,7 @@ use fuser::{FileHandle, LockOwner, Request};
 use stripefs_handover::Store;
 
 use crate::device::RequestHeader;
+use crate::dispatch::MAX_REQUEST_SIZE;
 
 const FORGET_OPCODE: u32 = 2;
 const WRITE_OPCODE: u32 = 16;
@@ -23,8 +24,8 @@ const FLUSH_OPCODE: u32 = 25;
 const RELEASEDIR_OPCODE: u32 = 29;
 /// The default of `fs.fuse.max_pages_limit`, and the limit before Linux 6.13.
 const DEFAULT_MAX_PAGE_COUNT: usize = 256;
-/// fuser's buffers are larger.
-const MAX_POPULATED_SIZE: usize = 9 << 20;
+/// fuser's buffers have the largest request's data, and 4 KiB for its headers.
+const MAX_POPULATED_SIZE: usize = MAX_REQUEST_SIZE as usize + (4 << 10);
 const MPOL_LOCAL: libc::c_long = 4;
 
 thread_local! {
