@@ -42,6 +42,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Coded writes](coded-writes.md)
 - [Speed of coded writes and reads](coded-path.md)
 - [CPU time and latency of the default write path](data-path.md)
+- [MPI-IO as programs use it](mpi-io.md)
 - [When a file gets groups, and how coded data fills a pool](coding-groups.md)
 - [How many objects and shards a file gets](layout-width.md)
 - [Small records](small-records.md)

@@ -65,6 +65,28 @@ Three alternating runs of 2 GiB against 0.4.0's data path, with every byte verif
 | `small-strided`, written | 551, 575, 673 | 586, 685, 710 |
 | … read back | 1,781, 2,195, 2,358 | 2,211, 2,652, 2,675 |
 
+## A second look
+
+The same machine, with a load average of 50 to 200 from other work, and TCP's BBR. The rates are of three alternating runs; CPU times are medians in s/GB.
+
+| | 0.4.0, with LTO | `8e4ad8fc`, without | With the changes below, without |
+|---|--:|--:|--:|
+| 512 x 47,008 B, MiB/s | 1,124, 1,127, 1,056 | 1,038, 1,004, 1,041 | 985, 1,079, 1,183 |
+| … mounts + servers | 3.72 + 4.08 | 4.01 + 3.95 | 3.95 + 4.29 |
+| 1 x 8 KiB, MiB/s | 12.1, 7.2, 11.7 | 6.2, 8.6, 7.1 | 10.0, 5.8, 5.7 |
+| … context switches per call | 9.2 | 9.9 | 9.7 |
+
+- **One writer of 8 KiB** is not shown to have regressed. Half an hour earlier, the same binary of 0.4.0 gave 5.8, 7.3 and 6.8 with 10.3 switches, and a later one 11.9, 9.8 and 12.9 with 9.9.
+- **Small records** take 8 to 11% more CPU time in the mounts than in 0.4.0, also if both builds have LTO. The tracing of slow calls is new there, with a timer and several allocations for each write.
+  It is the suspect, but was not measured by itself.
+- **No check for a dead process in a synchronous write.** Each poll of a write called `kill(pid, 0)`, which took 1.4% of the nodes' samples with small records. Only an asynchronous request can outlive its process. Kept; the gain is below the noise.
+- **One request for each object** was again not built. With small records, the servers spend 3.8% of the nodes' samples in `handle_call` and 2.5% in `receive_message`, and the mounts 1.7% in `transfer_data`.
+  A batch would save part of those 8%, and keep an entry, an index update and a handover record for each write.
+- **Pooled buffers** were not built either. Page faults take 0.9% with 1 MiB records, and the copy out of the request's buffer 2.2%.
+- **Session threads.** One mount on 16 vCPUs wrote 128 x 1 MiB at 1,657, 1,669 and 1,742 MiB/s with 2, 4 and 16 threads, for 1.40, 1.42 and 1.56 s/GB. So one thread for 8 CPUs suffices, and more cost CPU time.
+  A mount now has that ratio from 40 CPUs on, up to 8 threads. No such machine was measured.
+- **Congestion control.** Two writers of 8 MiB reached 582 to 668 MiB/s with BBR and 655 to 768 with Reno in five runs each, for 1.60 and 1.24 s/GB in the mounts. One writer of 1 MiB gained nothing. The choice stays with the site.
+
 ## Polling
 
 A write of 8 KiB waits for seven wake-ups. In the commit "Poll briefly before sleeping while the CPUs are idle", a tokio worker polls the runtime's epoll
@@ -80,3 +102,6 @@ A thread polled after any one wait below 2 ms (4 ms in the last row), whatever t
 
 200 µs gained nothing, because the waits are longer until all threads poll. Beside the compilers, polling gained nothing with `sched_yield` and lost up to two thirds without it.
 So the commit polls for 1 ms, only after 16 consecutive shorter waits, and only while at most half of the CPUs are in use. That rule has not been measured, so the commit is reverted.
+
+A later run on an idle host gave 13.3 against 9.8 MiB/s for one writer of 8 KiB, at 50% more CPU time per byte. Polling stays out: a compute node's CPUs belong to the job, so the rule would
+keep it off there. It would also have been off in the runs of [the second look](#a-second-look), in which one binary varied by more than that gain.
