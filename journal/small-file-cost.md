@@ -45,6 +45,8 @@ Together, in three alternating runs. "After" also had the two changes that are r
 | Warm `du` | 4,202, 13,180, 16,054 | 18,504, 9,591, 16,714 |
 
 With 25,600 open files, the slowest call after a kill of the leader took 3.7 s, against 2.3 before. After a kill of a server it took 1.0 s, against 2.9. Those are single runs.
+**Open:** with 102,400 files it took 6.1 s after a kill of the leader, and 0.9 s after that of a server. That failover was not profiled. A new leader still runs one step for
+each unsealed file, and reads the record of each reasserted lock.
 
 ## Reverted
 
@@ -54,7 +56,7 @@ It was not measured with slow flushes, or with enough calls to saturate the appl
 
 **Reading a small file while its `open` waits for the commit** (removed by "Do not read a small file during its open"). The client needs the layout earlier than
 the reply, which is one more request. One process read 73 to 170 files a second with a median of 97, against 111 to 144 with a median of 119 (six passes each).
-Its test in virtual time never showed the overlap either, so those figures do not refute the idea. The likely cause is that a layout without the permit of an open
+Its test in virtual time never showed the overlap either, so those figures do not refute the idea. A layout without the permit of an open
 gives no access to data. The leader would have to send that permit before the commit, in a reply of its own.
 
 ## Not built
