@@ -51,3 +51,6 @@ by the mean latency; that gained about 0.5 s in two of three faults, within the 
 - The delayed client still gets a third of the others' rate.
 - `slow_client_link_stalls_writes` still took 5.1 and 5.9 s. In a trace of the old build, a write waited 2.4 s and then 2.1 s for link credit, probably once for each generation.
 - `starved_server_stalls_calls` has one saturating client, and took 5.5 and 5.9 s with a variant of the table. The leader's packet loss held appends for 5.7 and 6.0 s with that variant, and 3.8 s in the run above.
+- Ten more faults ran once each, with two clusters on four CPUs. The leader's kill, pause and starvation, an empty disk and a delayed server stayed under 5 s. Writes took
+  6.2 s with a paused server, 5.7 s with one that was cut off from all nodes or from one client, and 5.1 s with a tenth of its bandwidth. A wrong MTU held an append for 8.6 s.
+  These were not traced. The old build took 9.8 and 9.9 s with the first two.
