@@ -38,11 +38,21 @@ None of the rejected options was built.
 ## Times
 
 One run each, with a debug build, 3 storage servers and one mount on tmpfs, on 16 CPUs of a machine whose load average was near 200. The files were empty, in 100
-directories. Each time includes the command's start. A million files, files with data, and the comparison of unlinks and rotating checkpoints with and without the trash
-were not measured.
+directories. Each time includes the command's start. A million files were not measured.
 
 | Files | `trash list -r` | `undelete` | `rm -rf` by 50 processes | `trash empty` |
 |--:|--:|--:|--:|--:|
 | 1,000 | 0.48 s | 0.53 s | 1.0 s | 0.32 s |
 | 20,000 | 0.61 s | 1.1 s | 4.8 s | 1.6 s |
 | 150,000 | 2.7 s | 10.6 s | 43 s | Not finished within the run's timeout |
+
+Three alternating runs compared the default with a retention of 0, under the same conditions. An unlink writes its record in both. The pool was nearly empty, so a
+full pool and the main job remain unmeasured.
+
+| Case | With the trash | Retention 0 |
+|---|--:|--:|
+| Unlinks a second, 1,000 files of 1 KiB, 25 threads | 4,043, 5,318, 4,526 | 5,381, 5,001, 4,541 |
+| MiB/s of 64 MiB checkpoints that a rename rotates | 198, 233, 195 | 252, 247, 194 |
+
+In one of three harness runs of up to 25 s, the trash lacked a file that had just been removed. That run drained one of four servers, and killed another. A drain without a destination
+evicts its files even if an outage is the cause, which would explain it. The cause was not confirmed.
