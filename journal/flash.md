@@ -110,3 +110,10 @@ in a state that a power loss at T produces, and there it must start and return t
 the two runs. On the disk, that is the flush which the flash exists to avoid, and that device could roll back too. It is the same limit as for the disks of all copies without flash.
 
 The tests damage and zero each block of the journal, and use an older device. Without the check of the counters, both tests failed with missing changes.
+
+## A full journal
+
+A flush that waited for a destage held back the references too, so writers collected at that disk while the others were idle. Now large changes wait in the
+queue instead, and a destage starts at twice the cost of an append. 512 x 1 MiB with a drain and 6 GiB gave 771 MiB/s in one run. A test then showed that the
+first 2 MiB of the queue are unsorted, so small changes still waited. With a sorted queue, one run gave 823. The earlier design gave 682 with 8 GiB, on the model with
+page faults, so those figures do not isolate the change. `reordering` with ext4 gave 671. Saturating streams still pass through the flash.

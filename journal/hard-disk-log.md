@@ -85,3 +85,32 @@ These are first fills. We did not measure a hard disk that overwrites dead segme
 - A retained dead segment that compaction had emptied kept reclamation waiting for a checkpoint forever. The new tests hung, which found it.
 - The first calibration showed 325 MB/s, because one sample needed no seek.
 - We expected the watermark and the index to matter. The label did: any change of the metadata rewrites it on all disks within 0.25 s.
+
+## Step 3: joining a running flush
+
+**It saves a quarter of the flushes, but the rate with many writers rose by no more than the noise.** Each figure is one run on `fifo` and XFS, at a load average of 100 to 200.
+The measured builds also started a disk's write window at its maximum, which was not kept.
+
+| Case | Before | After |
+|---|--:|--:|
+| 512 x 1 MiB with a drain, 6 GiB; its flushes | 663; 1,524 | 689, 684; 1,116, 1,173 |
+| The same with 8 GiB | 681 (earlier model) | 693 |
+| 512 x 47,008 B with a drain, 2 GiB, side by side | 168 | 156 |
+| One writer of 8 KiB, calls/s, side by side: zeros after an append, and no flush for commits alone | 67 | 79 |
+| One writer of 1 MiB, side by side | 24 | 25 |
+
+| Tried, and not kept | Result |
+|---|---|
+| No link windows | 683 against 689 |
+| No prewritten segments | 8 x 16 MiB: 332 against 316, with half of the bytes. 47,008 B: 136 against 158, on a machine without idle CPUs. |
+| A client's batch leaves at 1 MiB or 512 KiB, and not at half of its running bytes | 47,008 B without a drain: 206 and 211 against 191. Its cost on tmpfs is not measured yet. |
+| Waiting 1 to 2 ms for more changes | No clear difference |
+
+- **Wrong guess:** an event simulation predicted 350 for small records and 725 for 8 x 16 MiB without prewriting. It relied on all disks alternating between
+  fragments and references. In the real runs nearly every flush had a fragment, and so appended.
+- **The model lost time by itself.** A tenth or more of the first accesses to a huge page took the virtual machine over 4 ms, and traces showed a gap every 2 MiB.
+  With populated memory, the disks' busy share in the main job rose from 64 to 83%.
+- **The main job's last 1.2 to 1.4 s** are a sequence of `fsync` calls. By the kernel's locking, each waits for its mount's running writes and holds back the others.
+- **The limit of small records on a first fill, by calculation.** 512 calls are 23 MiB. On six disks their fragments take 20 ms, their zeros 20 ms, and two flushes 16 ms.
+  That allows 410 MiB/s without any CPU time, imbalance or seek, and 385 with the zeros' own commits. Appends allow 273. So 400 needs written blocks or a raw device.
+- **8 x 16 MiB:** a call from an unaligned buffer was three sequential requests at a limit of 8 MiB. We did not measure larger requests.

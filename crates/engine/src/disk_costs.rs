@@ -6,6 +6,8 @@ use std::time::Duration;
 const MAX_OVERHEAD_FRACTION: f64 = 0.15;
 /// A write passes through up to four flushes: two for its fragments, and two for its reference.
 const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(250);
+/// The longest run of zeros pays if it holds this many flushes.
+const MIN_PREPARED_FLUSH_COUNT: u64 = 16;
 
 /// All are zero for a disk whose flushes are too short to matter, and until it is calibrated.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,6 +28,23 @@ impl DiskCosts {
     /// Returns what a flush saves if it only overwrites.
     pub fn compute_append_penalty(&self) -> Duration {
         self.append_latency.saturating_sub(self.overwrite_latency)
+    }
+
+    /// An append adds two seeks and a flush, which take about equally long.
+    pub fn estimate_seek_duration(&self) -> Duration {
+        self.compute_append_penalty() / 3
+    }
+
+    /// Returns how many zeros should follow an append of `flush_bytes`.
+    pub fn compute_zero_count(&self, flush_bytes: u64) -> u64 {
+        let max_bytes = self.compute_transfer_bytes(self.overwrite_latency / 2);
+        // The zeros after file data serve only its references, since the data's next flush exceeds them anyway.
+        if flush_bytes * MIN_PREPARED_FLUSH_COUNT <= max_bytes { max_bytes } else { max_bytes / 4 }
+    }
+
+    /// The inverse of [`Self::compute_transfer_bytes`]
+    pub fn compute_transfer_duration(&self, bytes: u64) -> Duration {
+        Duration::try_from_secs_f64(bytes as f64 / self.bytes_per_second as f64).unwrap_or_default()
     }
 
     /// Returns the bytes that the disk writes sequentially in `duration`.

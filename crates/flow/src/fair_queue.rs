@@ -195,12 +195,16 @@ impl<T, const MAX_UNSORTED_BYTES: u64> FairQueue<T, MAX_UNSORTED_BYTES> {
     }
 
     pub fn push_item(&mut self, flow: Flow, size: u64, item: T) {
-        let cost = size + ITEM_OVERHEAD_BYTES;
-        if self.classes.members.is_empty() && self.size < MAX_UNSORTED_BYTES {
-            self.unsorted.push_back((cost, item));
-        } else {
-            self.classes.push_item(flow, cost, item);
+        if !self.classes.members.is_empty() || self.size >= MAX_UNSORTED_BYTES {
+            return self.push_sorted_item(flow, size, item);
         }
+        self.unsorted.push_back((size + ITEM_OVERHEAD_BYTES, item));
+        self.size += size;
+    }
+
+    /// Lets later items pass `item`, however short the queue is.
+    pub fn push_sorted_item(&mut self, flow: Flow, size: u64, item: T) {
+        self.classes.push_item(flow, size + ITEM_OVERHEAD_BYTES, item);
         self.size += size;
     }
 

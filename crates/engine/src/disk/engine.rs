@@ -62,8 +62,10 @@ pub(super) struct Limits {
     pub cached_segment_count: u64,
     /// A log segment bypasses the page cache if the mean flush of the previous one covered this much. With `None`, none does.
     pub saturated_flush_bytes: Option<u64>,
-    /// A shorter append of the log shows that the disk needs no overwrites.
+    /// A shorter flush of the log shows that the disk needs no special treatment.
     pub min_slow_flush_duration: Duration,
+    /// Without it, a few queued changes of different replicas keep their order, as the model of the crash tests needs.
+    pub may_sort_short_queue: bool,
     /// A shorter dead range is left to compaction.
     pub min_hole_bytes: u64,
 }
@@ -171,6 +173,7 @@ impl Engine {
 
                 saturated_flush_bytes: allows_direct_writes.then_some(SATURATED_FLUSH_BYTES),
                 min_slow_flush_duration: MIN_SLOW_FLUSH_DURATION,
+                may_sort_short_queue: true,
                 min_hole_bytes: if directory.is_rotational() {
                     MIN_ROTATIONAL_HOLE_BYTES
                 } else {

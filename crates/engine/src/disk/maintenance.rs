@@ -9,7 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use super::Engine;
 use super::log::segments::get_segment_name;
 
-/// Also the longest time for which a commit stays unlogged.
+/// Also the longest time for which a commit stays unlogged, apart from the flush interval of a slow disk.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A target is idle once it has received no file data for this long.
 const IDLE_DELAY: Duration = Duration::from_secs(1);
@@ -120,7 +120,8 @@ impl Engine {
 
     fn run_checkpoint_tick(&self) -> io::Result<()> {
         self.refresh_file_system_usage()?;
-        self.pipeline.log_commits();
+        // A flush for commits alone would delay a hard disk's next change, whose batch takes them along.
+        self.pipeline.log_commits(self.get_disk_costs().compute_flush_interval());
         let is_idle = self.pipeline.is_idle_for(IDLE_DELAY);
         if is_idle {
             self.write_buffers.free_pages.lock().clear();

@@ -93,11 +93,17 @@ impl Destager {
         false
     }
 
-    /// One half of the journal fills while the other is destaged.
-    pub fn is_destage_due(&self, limit_bytes: u64, max_delay: Duration) -> bool {
+    /// Returns whether `required_bytes` more fit into `limit_bytes` only after the running destage.
+    pub fn is_space_pending(&self, required_bytes: u64, limit_bytes: u64) -> bool {
+        let state = self.state.lock();
+        state.running.is_some_and(|(_, journal_bytes)| journal_bytes > 0)
+            && state.get_pending_bytes() + required_bytes > limit_bytes
+    }
+
+    pub fn is_destage_due(&self, min_bytes: u64, max_delay: Duration) -> bool {
         let waiting = &self.state.lock().waiting;
         waiting.start_time.is_some_and(|time| {
-            waiting.journal_bytes >= limit_bytes / 2
+            waiting.journal_bytes >= min_bytes
                 || waiting.files.len() >= MAX_WAITING_SEGMENT_COUNT / 2
                 || time.elapsed() >= max_delay
         })
@@ -137,6 +143,10 @@ impl Engine {
         });
         (state.running, state.has_failed) = (None, result.is_err());
         destager.destage_end.notify_all();
+        drop(state);
+        if journal_bytes > 0 {
+            self.pipeline.recheck_admission();
+        }
         result
     }
 }

@@ -33,6 +33,10 @@ const MAX_LABEL_DELAY: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// A flash device that was slower than the disk is bypassed for this many times as long as it took.
 const SLOW_FLASH_PAUSE_FACTOR: u32 = 8;
+/// A destage starts once its transfer takes this many times as long as its fixed cost.
+const MIN_DESTAGE_LATENCY_FACTOR: u32 = 2;
+/// Large changes leave this fraction of the journal to small ones.
+const SMALL_SHARE_DIVISOR: u64 = 16;
 
 struct Attachment {
     binding: Binding,
@@ -151,10 +155,30 @@ impl Engine {
     }
 
     /// Returns how many bytes of the journal may wait for a destage.
-    fn compute_backlog_limit(&self, capacity_bytes: u64) -> u64 {
+    fn compute_backlog_limit(&self) -> u64 {
+        let capacity_bytes = self.flash.status.lock().capacity_bytes;
         match self.get_disk_costs().compute_transfer_bytes(MAX_BACKLOG_DURATION) {
             0 => capacity_bytes,
             bytes => bytes.min(capacity_bytes),
+        }
+    }
+
+    /// An idle disk starts early, since it cannot regain that time. Its destages grow by themselves under load.
+    fn is_destage_due(&self) -> bool {
+        let (costs, half_bytes) = (self.get_disk_costs(), self.compute_backlog_limit() / 2);
+        let min_bytes = match costs.compute_transfer_bytes(costs.append_latency * MIN_DESTAGE_LATENCY_FACTOR)
+        {
+            0 => half_bytes,
+            bytes => bytes.min(half_bytes),
+        };
+        self.destager.is_destage_due(min_bytes, MAX_DESTAGE_DELAY)
+    }
+
+    /// Returns whether large changes should wait for the running destage, if the log has `unflushed_bytes`.
+    pub fn is_journal_full(&self, unflushed_bytes: u64) -> bool {
+        self.flash.is_active() && {
+            let limit_bytes = self.compute_backlog_limit();
+            self.destager.is_space_pending(unflushed_bytes, limit_bytes - limit_bytes / SMALL_SHARE_DIVISOR)
         }
     }
 
@@ -182,7 +206,7 @@ impl Engine {
 
         let journal = &mut binding.journal;
         let required_bytes = Journal::compute_required_bytes(ranges.iter().map(|(range, _)| range));
-        let limit_bytes = self.compute_backlog_limit(journal.capacity_bytes);
+        let limit_bytes = self.compute_backlog_limit();
         // The disk spends little more on such a flush than on its transfer, so flash would only wear.
         let is_large =
             (1..=log_bytes).contains(&costs.compute_transfer_bytes(costs.compute_flush_interval() / 2));
@@ -218,7 +242,7 @@ impl Engine {
         if !excess_duration.is_zero() && costs.compute_transfer_bytes(excess_duration) >= flash_bytes {
             *pause_end = Some(Instant::now() + SLOW_FLASH_PAUSE_FACTOR * duration);
             self.release_marker()?;
-        } else if self.destager.is_destage_due(limit_bytes, MAX_DESTAGE_DELAY) {
+        } else if self.is_destage_due() {
             self.flash.signal.notify_thread();
         }
         Ok(is_journaled)
@@ -257,8 +281,7 @@ impl Engine {
     /// Makes no attempt to attach the flash device before `attempt_time`.
     pub fn run_flash_tick(&self, attempt_time: &mut Instant) -> io::Result<()> {
         if self.flash.is_active() {
-            let limit_bytes = self.compute_backlog_limit(self.flash.status.lock().capacity_bytes);
-            if self.destager.is_destage_due(limit_bytes, MAX_DESTAGE_DELAY) {
+            if self.is_destage_due() {
                 self.destage_batches(u64::MAX)?;
                 self.flash.signal.notify_thread();
             }

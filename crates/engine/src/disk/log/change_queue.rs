@@ -19,6 +19,8 @@ pub struct ChangeQueue {
     grouped: VecDeque<QueuedOperation>,
     /// Each replica is a flow. The storage server has already admitted the changes by class and client.
     fair: FairQueue<QueuedOperation, MAX_BATCH_BYTES>,
+    /// A slow disk holds large changes back, and small ones must pass them.
+    pub sorts_short_queue: bool,
     /// Of the last large change that was pushed.
     last_pushed_replica: Option<ReplicaId>,
     /// What that replica may still push before the load ceases to be mixed.
@@ -38,7 +40,9 @@ impl ChangeQueue {
         {
             self.remaining_mixed_bytes = MAX_MIXED_RUN_BYTES;
         }
-        self.fair.push_item(Flow::new(Class::Application, change.replica.0), change.data_bytes, change);
+        let push_item =
+            if self.sorts_short_queue { FairQueue::push_sorted_item } else { FairQueue::push_item };
+        push_item(&mut self.fair, Flow::new(Class::Application, change.replica.0), change.data_bytes, change);
     }
 
     pub fn peek_item(&self) -> Option<&QueuedOperation> {

@@ -4,6 +4,8 @@
 //! the stages overlap, unless a flush takes less time than a handover. A lone change passes through all three
 //! on one thread.
 
+mod slow_flush;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::sync::mpsc::Receiver;
@@ -34,8 +36,6 @@ const DEFAULT_FLUSH_BYTES: u64 = 32 << 20;
 const ESTIMATED_OPERATION_BYTES: u64 = 256;
 /// The batches that only the start of a flush may write.
 const GATHERED_BATCH_COUNT: usize = 4;
-/// A flush waits for queued changes for at most the previous flush's duration divided by this.
-const GATHER_DURATION_DIVISOR: u32 = 8;
 /// During a flush, less data than this waits for more, because each batch is padded.
 const MIN_EARLY_BATCH_BYTES: u64 = 32 << 10;
 /// The longest time without a flush while a change waits for admission.
@@ -67,6 +67,7 @@ struct PipelineState {
     /// The file data in `changes`.
     queued_bytes: u64,
     unlogged_commits: BTreeMap<ReplicaId, Sequence>,
+    first_commit_time: Option<Instant>,
     /// Requests a batch even if no operation is queued.
     is_batch_requested: bool,
     is_seal_requested: bool,
@@ -75,6 +76,8 @@ struct PipelineState {
     write_start: Option<Instant>,
     written: Vec<PendingBatch>,
     written_bytes: u64,
+    /// Of the running flush
+    flushing_bytes: u64,
     /// What the disk transfers in its flush interval.
     flush_bytes: u64,
     /// The thread that is about to flush runs the write stage.
@@ -84,6 +87,8 @@ struct PipelineState {
     flush_start: Option<Instant>,
     last_flush_end: Option<Instant>,
     last_flush_duration: Duration,
+    /// The last flush has extended a file.
+    was_append: bool,
     flushed: Vec<PendingBatch>,
     apply_start: Option<Instant>,
     /// A thread has been notified, and none has selected a stage since.
@@ -99,7 +104,15 @@ enum Stage {
     Apply,
 }
 
+fn get_max_batch_bytes(engine: &Engine) -> u64 {
+    MAX_BATCH_BYTES.min(engine.limits.segment_bytes / 4)
+}
+
 impl PipelineState {
+    fn list_written_batches(&self, start_index: usize) -> impl Iterator<Item = &WrittenBatch> {
+        self.written[start_index..].iter().filter_map(|batch| batch.written.as_ref().ok())
+    }
+
     fn is_change_admitted(&self, engine: &Engine) -> bool {
         self.changes
             .peek_item()
@@ -110,10 +123,18 @@ impl PipelineState {
         self.written_bytes >= self.flush_bytes.max(DEFAULT_FLUSH_BYTES)
     }
 
+    /// A flush that waited for space in the flash journal would delay the small changes too.
+    fn is_journal_full(&self, engine: &Engine) -> bool {
+        let change_bytes = self.changes.peek_item().map_or(0, |change| change.data_bytes);
+        engine.is_journal_full(
+            self.flushing_bytes + self.written_bytes + get_max_batch_bytes(engine) + change_bytes,
+        )
+    }
+
     /// Small changes, such as references, also join a full flush.
     fn can_take_change(&self, engine: &Engine) -> bool {
         self.is_change_admitted(engine)
-            && (!self.is_flush_full()
+            && (!(self.is_flush_full() || self.is_journal_full(engine))
                 || self.changes.peek_item().is_some_and(|change| change.data_bytes <= MAX_SMALL_BYTES))
     }
 
@@ -159,7 +180,7 @@ impl PipelineState {
 
     /// The batch ends early if that keeps it within `overwritable_bytes`.
     fn take_changes(&mut self, engine: &Engine, overwritable_bytes: Option<u64>) -> Vec<QueuedOperation> {
-        let max_bytes = MAX_BATCH_BYTES.min(engine.limits.segment_bytes / 4);
+        let max_bytes = get_max_batch_bytes(engine);
         if self.groups_changes() {
             let flush_bytes = self.flush_bytes.max(DEFAULT_FLUSH_BYTES);
             self.changes.group_items(flush_bytes.saturating_sub(self.written_bytes));
@@ -241,14 +262,15 @@ impl Pipeline {
     /// Logs the commit with the next batch.
     pub fn defer_commit(&self, replica: ReplicaId, last: Sequence) {
         let mut state = self.state.lock();
+        state.first_commit_time.get_or_insert_with(Instant::now);
         let unlogged = state.unlogged_commits.entry(replica).or_default();
         *unlogged = last.max(*unlogged);
     }
 
-    /// Requests a batch if there are unlogged commits.
-    pub fn log_commits(&self) {
+    /// Requests a batch if a commit has been unlogged for `min_age`.
+    pub fn log_commits(&self, min_age: Duration) {
         let mut state = self.state.lock();
-        if !state.unlogged_commits.is_empty() {
+        if state.first_commit_time.is_some_and(|time| time.elapsed() >= min_age) {
             state.is_batch_requested = true;
             self.has_work.notify_one();
         }
@@ -270,7 +292,7 @@ impl Pipeline {
 
     /// Makes the threads exit once all submitted changes are complete.
     pub fn request_stop(&self) {
-        self.log_commits();
+        self.log_commits(Duration::ZERO);
         self.state.lock().is_stopping = true;
         self.has_work.notify_all();
     }
@@ -307,6 +329,11 @@ impl Pipeline {
         state.writer.is_some() && !(state.can_write() && state.has_operations(engine))
     }
 
+    #[cfg(test)]
+    pub fn count_appended_zeros(&self) -> u64 {
+        self.state.lock().writer.as_ref().map_or(0, LogWriter::count_appended_zeros)
+    }
+
     /// Returns whether no file data was submitted during the last `duration`.
     pub fn is_idle_for(&self, duration: Duration) -> bool {
         self.state.lock().last_change_time.is_none_or(|time| time.elapsed() >= duration)
@@ -332,6 +359,7 @@ impl Pipeline {
                 None if !state.changes.is_empty()
                     && state.writer.is_some()
                     && !state.is_disk_requested
+                    && !state.is_journal_full(engine)
                     && state.flush_start.is_none() =>
                 {
                     self.probe_disk_if_due(engine, &mut state)
@@ -377,7 +405,7 @@ impl Pipeline {
         if mem::take(&mut state.is_seal_requested) {
             writer.seal_segment();
         }
-        state.is_batch_requested = false;
+        (state.is_batch_requested, state.first_commit_time) = (false, None);
         state.write_start = Some(Instant::now());
         let commits = mem::take(&mut state.unlogged_commits);
         let (maintenance, queued) = (
@@ -408,34 +436,18 @@ impl Pipeline {
         self.write_end.notify_one();
     }
 
-    /// Writes the queued changes before a slow flush, since they would otherwise wait for a whole further one.
-    fn gather_changes(&self, engine: &Engine, state: &mut StateGuard<'_>) {
-        let deadline = Instant::now() + state.last_flush_duration / GATHER_DURATION_DIVISOR;
-        state.is_gathering = true;
-        while state.writer.is_none() && !self.write_end.wait_until(state, deadline).timed_out() {}
-        while state.writer.is_some()
-            && state.written.len() < MAX_WRITTEN_BATCH_COUNT
-            && state.has_operations(engine)
-        {
-            self.run_write_stage(engine, state);
-            if Instant::now() >= deadline && !state.changes.has_grouped_items() {
-                break;
-            }
-        }
-        state.is_gathering = false;
-    }
-
     fn run_flush_stage(&self, engine: &Engine, state: &mut StateGuard<'_>) {
         state.flush_start = Some(Instant::now());
         // The changes that arrive during the reads' slice join this flush. With flash, only a destage needs a turn.
         let turn = (engine.scheduler.is_seek_bound() && !engine.flash.is_active())
             .then(|| self.run_unlocked(engine, state, || engine.scheduler.start_write_turn()));
-        if state.last_flush_duration >= MIN_SLOW_FLUSH_DURATION {
-            self.gather_changes(engine, state);
+        if state.last_flush_duration >= engine.limits.min_slow_flush_duration {
+            self.prepare_slow_flush(engine, state);
         }
         let (mut batches, costs) = (mem::take(&mut state.written), engine.get_disk_costs());
-        (state.written_bytes, state.flush_bytes) =
-            (0, costs.compute_transfer_bytes(costs.compute_flush_interval()));
+        state.flushing_bytes = mem::take(&mut state.written_bytes);
+        state.flush_bytes = costs.compute_transfer_bytes(costs.compute_flush_interval());
+        state.changes.sorts_short_queue = state.flush_bytes > 0 && engine.limits.may_sort_short_queue;
         state.last_flush_duration = self.run_unlocked(engine, state, || {
             // Excludes the time that waking another thread takes.
             let start_time = Instant::now();
@@ -448,6 +460,7 @@ impl Pipeline {
             start_time.elapsed()
         });
         drop(turn);
+        state.flushing_bytes = 0;
         state.flushed.append(&mut batches);
         self.end_flush(state);
     }

@@ -5,6 +5,7 @@
 
 use std::io::{self, IoSlice};
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -12,6 +13,13 @@ use parking_lot::Mutex;
 
 use crate::disk::files::File;
 use crate::disk::huge_page::{HUGE_PAGE_BYTES, HugePage};
+
+static ZEROS: [u8; 64 << 10] = [0; _];
+
+pub fn list_zeros(length: u64) -> Vec<IoSlice<'static>> {
+    let get_slice = |start| IoSlice::new(&ZEROS[..ZEROS.len().min((length - start) as usize)]);
+    (0..length).step_by(ZEROS.len()).map(get_slice).collect()
+}
 
 /// What the write buffers of one target share.
 #[derive(Default)]
@@ -28,6 +36,8 @@ struct UnwrittenData {
     pages: Vec<HugePage>,
     length: usize,
     end_offset: u64,
+    /// Zeros follow up to this offset.
+    zeros_end: u64,
 }
 
 /// Collects appends as the page cache would, so that the write stage never waits for the disk.
@@ -37,9 +47,7 @@ struct WriteBuffer {
 }
 
 impl WriteBuffer {
-    fn append_slices(&self, offset: u64, slices: &[IoSlice<'_>]) -> io::Result<()> {
-        // Held throughout, so that a flush takes whole batches, which are aligned.
-        let data = &mut *self.unwritten.lock();
+    fn append_slices(&self, data: &mut UnwrittenData, offset: u64, slices: &[IoSlice<'_>]) -> io::Result<()> {
         assert!(data.length == 0 || data.end_offset == offset, "offset {offset} is not the end of the data");
         data.end_offset = offset;
         for mut bytes in slices.iter().map(|slice| &**slice) {
@@ -62,7 +70,10 @@ impl WriteBuffer {
 
     /// One system call puts all pages into the disk's queue.
     fn write_pages(&self, file: &dyn File) -> io::Result<()> {
-        let UnwrittenData { pages, length, end_offset } = mem::take(&mut *self.unwritten.lock());
+        let mut data = mem::take(&mut *self.unwritten.lock());
+        let (offset, zeros) = (data.end_offset, list_zeros(data.zeros_end.saturating_sub(data.end_offset)));
+        self.append_slices(&mut data, offset, &zeros)?;
+        let UnwrittenData { pages, length, end_offset, .. } = data;
         let mut slices: Vec<_> = (0..length)
             .step_by(HUGE_PAGE_BYTES)
             .zip(&pages)
@@ -97,9 +108,20 @@ impl SegmentFile {
     /// `offset` must be the end of the previous write. The data is readable only after `write_buffered_data`.
     pub fn write_slices(&self, offset: u64, slices: &mut [IoSlice<'_>]) -> io::Result<()> {
         match &self.buffer {
-            Some(buffer) => buffer.append_slices(offset, slices),
+            // Locked throughout, so that a flush takes whole batches, which are aligned.
+            Some(buffer) => buffer.append_slices(&mut buffer.unwritten.lock(), offset, slices),
             None => self.file.write_slices(offset, slices),
         }
+    }
+
+    /// `range` must start at the end of the previous write, and so does the next write.
+    pub fn write_zeros(&self, range: Range<u64>) -> io::Result<()> {
+        let Some(buffer) = &self.buffer else {
+            return self.file.write_slices(range.start, &mut list_zeros(range.end - range.start));
+        };
+        let data = &mut *buffer.unwritten.lock();
+        (data.end_offset, data.zeros_end) = (range.start, range.end);
+        Ok(())
     }
 
     /// Must not run concurrently with itself: it could return before the other call's data is written.
@@ -113,8 +135,9 @@ impl SegmentFile {
         self.file.flush_data()
     }
 
+    /// Hands the written bytes to the disk, without making them durable. Must not run concurrently with `write_buffered_data`.
     pub fn write_back_pages(&self) -> io::Result<()> {
-        self.file.write_back_pages()
+        if self.is_direct() { self.write_buffered_data() } else { self.file.write_back_pages() }
     }
 
     pub fn is_direct(&self) -> bool {

@@ -9,7 +9,7 @@ use stripefs_protocol::compute_checksum;
 
 use super::batch::{BATCH_ALIGNMENT, Batch, BatchHeader, HEADER_BYTES, Operations};
 use super::blob::{BlobData, compute_blob_size};
-use super::segment_file::SegmentFile;
+use super::segment_file::{SegmentFile, list_zeros};
 use super::segments::{LogPosition, get_segment_name};
 use crate::disk::Engine;
 
@@ -21,14 +21,14 @@ const MIN_LARGE_BLOB_BYTES: usize = 64 << 10;
 /// The log leaves at most the segment size divided by this unused, to avoid an append to a recycled segment.
 const UNUSED_REST_DIVISOR: u64 = 32;
 
-static PADDING: [u8; BATCH_ALIGNMENT as usize] = [0; BATCH_ALIGNMENT as usize];
-
 /// The segment that the log or compaction appends to.
 pub struct HeadSegment {
     pub file: Arc<SegmentFile>,
     pub end: LogPosition,
     /// The length of the file when it was opened.
     pub recycled_length: u64,
+    /// The end of the zeros that the log has appended. The index does not count them, since a crash may lose them.
+    zeros_end: u64,
     open_time: Instant,
     large_blob_count: u64,
 }
@@ -41,6 +41,7 @@ impl HeadSegment {
             file: Arc::new(file),
             end,
             recycled_length,
+            zeros_end: 0,
             open_time: Instant::now(),
             large_blob_count: 0,
         })
@@ -55,6 +56,8 @@ impl HeadSegment {
     fn should_yield_to_pool(&self, engine: &Engine, length: u64) -> bool {
         let rest_bytes = self.recycled_length.saturating_sub(self.end.offset);
         rest_bytes < length
+            // A file that is longer than the index expects is not recycled.
+            && self.zeros_end <= self.end.offset
             && rest_bytes <= engine.limits.segment_bytes / UNUSED_REST_DIVISOR
             && engine.pool.get_segment_count() > 0
             && engine.prefers_overwrites()
@@ -90,7 +93,7 @@ impl HeadSegment {
     pub fn append_slices(&mut self, engine: &Engine, mut slices: Vec<IoSlice<'_>>) -> io::Result<u64> {
         let unpadded_length = slices.iter().map(|slice| slice.len() as u64).sum::<u64>();
         let length = unpadded_length.next_multiple_of(BATCH_ALIGNMENT);
-        slices.push(IoSlice::new(&PADDING[..(length - unpadded_length) as usize]));
+        slices.extend(list_zeros(length - unpadded_length));
         self.file.write_slices(self.end.offset, &mut slices)?;
 
         let allocated_bytes = self.compute_allocation(length);
@@ -135,6 +138,22 @@ impl LogWriter {
             .as_ref()
             .and_then(|head| head.recycled_length.checked_sub(head.end.offset))
             .filter(|bytes| *bytes > 0)
+    }
+
+    /// Extends the head with up to `length` zeros, which the next batches overwrite.
+    pub fn append_zeros(&mut self, engine: &Engine, length: u64) -> io::Result<()> {
+        let Some(head) = &mut self.head else { return Ok(()) };
+        let end = (head.end.offset + length).min(head.get_limit(engine)) / BATCH_ALIGNMENT * BATCH_ALIGNMENT;
+        if end > head.end.offset.max(head.recycled_length).max(head.zeros_end) {
+            head.file.write_zeros(head.end.offset..end)?;
+            head.zeros_end = end;
+        }
+        Ok(())
+    }
+
+    #[cfg(test)]
+    pub fn count_appended_zeros(&self) -> u64 {
+        self.head.as_ref().map_or(0, |head| head.zeros_end.saturating_sub(head.end.offset))
     }
 
     pub fn write_batch(
@@ -217,7 +236,7 @@ impl LogWriter {
         Ok(WrittenBatch {
             batch,
             file: head.file.clone(),
-            is_append: head.end.offset > head.recycled_length,
+            is_append: head.end.offset > head.recycled_length.max(head.zeros_end),
             is_file_new,
         })
     }

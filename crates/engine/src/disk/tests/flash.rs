@@ -24,6 +24,12 @@ pub fn recover_with_flash(
     disk: &Arc<SimulatedDisk>,
     flash: &Arc<SimulatedDisk>,
 ) -> Result<DiskStore, OpenError> {
+    let mut engine = recover_engine(disk, flash)?;
+    engine.limits.may_sort_short_queue = false;
+    Ok(DiskStore::start_log(engine)?)
+}
+
+fn recover_engine(disk: &Arc<SimulatedDisk>, flash: &Arc<SimulatedDisk>) -> Result<Engine, OpenError> {
     let flash = flash.clone();
     let device = FlashDevice {
         open_directory: Box::new(move |_| Ok(flash.open_directory())),
@@ -31,14 +37,14 @@ pub fn recover_with_flash(
     };
     let engine = Engine::recover_with_flash(disk.open_directory(), &SMALL_CAPACITY, Some(device))?;
     *engine.disk_costs.lock() = DISK_COSTS;
-    Ok(DiskStore::start_log(engine)?)
+    Ok(engine)
 }
 
 /// Returns the disk, its flash, and a store with one replica that destages only when it must.
 fn create_store() -> (Arc<SimulatedDisk>, Arc<SimulatedDisk>, DiskStore) {
     let disk = SimulatedDisk::from_image(DiskImage::default());
     let flash = disk.connect_flash();
-    let store = recover_with_flash(&disk, &flash).unwrap();
+    let store = DiskStore::start_log(recover_engine(&disk, &flash).unwrap()).unwrap();
     create_replica(&store, REPLICA);
     store.engine.attach_flash().unwrap();
     (disk, flash, store)
@@ -71,6 +77,28 @@ fn small_changes_complete_while_the_disk_hangs_and_the_target_then_counts_as_sta
     assert_eq!(store.get_health(), DiskHealth::Healthy);
     let crashed = lose_power(&disk);
     assert_eq!(count_entries(&recover_with_flash(&crashed, &crashed.connect_flash()).unwrap()), 2);
+}
+
+#[test]
+fn a_small_change_passes_the_large_ones_that_wait_for_space_in_the_journal() {
+    let (disk, _flash, store) = create_store();
+    create_replica(&store, ReplicaId(REPLICA.0 + 1));
+    (1..=2).for_each(|sequence| write_range(&store, REPLICA, sequence, 0..25_000));
+    let (gate, flush_count) = (disk.flush_gate.write(), disk.lock_state().started_flush_count);
+    thread::scope(|scope| {
+        scope.spawn(|| store.engine.destage_batches(u64::MAX).unwrap());
+        wait_until("the destage runs", || disk.lock_state().started_flush_count > flush_count);
+        let (completion, large) = create_completion();
+        let mutation = Mutation::Write { offset: 0, data: create_payload(3, 30_000).into() };
+        store.submit_change(REPLICA, create_append(3, mutation), completion);
+        let (completion, small) = create_completion();
+        store.submit_change(ReplicaId(REPLICA.0 + 1), Change::Apply(Record::Fence(Epoch(1))), completion);
+        let result = small.recv_timeout(Duration::from_secs(30));
+        assert!(large.try_recv().is_err());
+        drop(gate);
+        result.unwrap().unwrap();
+        large.recv().unwrap().unwrap();
+    });
 }
 
 #[test]

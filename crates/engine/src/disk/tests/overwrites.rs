@@ -21,9 +21,14 @@ struct HardDiskTarget {
 
 impl HardDiskTarget {
     fn new() -> Self {
+        Self::with_threshold(u64::MAX)
+    }
+
+    fn with_threshold(saturated_flush_bytes: u64) -> Self {
         let disk = Arc::<SimulatedDisk>::default();
         let mut engine = Engine::recover_state(disk.open_directory(), &OPTIONS).unwrap();
         assume_hard_disk(&mut engine);
+        engine.limits.saturated_flush_bytes = Some(saturated_flush_bytes);
         let store = DiskStore::start_log(engine).unwrap();
         create_replica(&store, REPLICA);
         Self { disk, store, sequence: 0 }
@@ -53,15 +58,16 @@ impl HardDiskTarget {
 
     fn check_account(&self) {
         self.store.engine.write_checkpoint().unwrap();
+        let zero_count = self.store.engine.pipeline.count_appended_zeros();
         let space = self.store.engine.space.lock();
-        assert_eq!(self.sum_file_sizes("segment") as i64, space.log_bytes + space.pool_bytes);
+        assert_eq!((self.sum_file_sizes("segment") - zero_count) as i64, space.log_bytes + space.pool_bytes);
     }
 }
 
 #[test]
 fn an_idle_hard_disk_fills_its_pool_and_then_writes_without_an_append() {
     let mut target = HardDiskTarget::new();
-    assert!(target.write_segments(1) > 0);
+    assert!(target.write_segments(4) > 0);
     let engine = target.store.engine.clone();
     wait_until("the pool is full", || {
         engine.prewrite_if_due(true).unwrap();
@@ -70,8 +76,27 @@ fn an_idle_hard_disk_fills_its_pool_and_then_writes_without_an_append() {
     assert!(!engine.prewrite_if_due(true).unwrap());
     reclaim_all_space(&target.store);
     assert_eq!(engine.pool.get_segment_count(), MAX_POOL_SIZE);
+    // The head is first filled to the end of its zeros.
+    target.write_segments(1);
     assert_eq!(target.write_segments(5), 0);
     target.check_account();
+}
+
+#[test]
+fn small_flushes_after_an_append_overwrite_its_zeros_also_in_a_direct_segment() {
+    for saturated_flush_bytes in [u64::MAX, 0] {
+        let mut target = HardDiskTarget::with_threshold(saturated_flush_bytes);
+        target.write_segments(1);
+        let mut file_sizes = Vec::new();
+        for sequence in target.sequence + 1..=target.sequence + 100 {
+            write_range(&target.store, REPLICA, sequence, 0..RECORD_BYTES);
+            file_sizes.push(target.sum_file_sizes("segment"));
+        }
+        file_sizes.dedup();
+        assert!(file_sizes.len() < 10, "{file_sizes:?}");
+        assert_eq!(target.disk.lock_state().direct_file_count > 0, saturated_flush_bytes == 0);
+        target.check_account();
+    }
 }
 
 #[test]

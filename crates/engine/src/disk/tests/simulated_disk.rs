@@ -174,6 +174,7 @@ pub struct DiskState {
     pub is_rotational: bool,
     pub supports_holes: bool,
     pub hole_count: usize,
+    pub started_write_back_count: u64,
     pub started_flush_count: usize,
     /// Makes flushes of the files with this prefix do nothing, like an engine that omits them.
     pub unflushed_prefix: Option<&'static str>,
@@ -210,6 +211,8 @@ pub struct SimulatedDisk {
     pub flush_gate: RwLock<()>,
     /// The same for reads.
     pub read_gate: RwLock<()>,
+    /// The same for write-backs.
+    pub write_back_gate: RwLock<()>,
 }
 
 impl SimulatedDisk {
@@ -309,6 +312,12 @@ impl Directory for Arc<SimulatedDisk> {
 }
 
 impl File for SimulatedFile {
+    fn write_back_pages(&self) -> io::Result<()> {
+        self.disk.lock_state().started_write_back_count += 1;
+        drop(self.disk.write_back_gate.read());
+        Ok(())
+    }
+
     fn read_into(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {
         let _gate = self.disk.read_gate.read();
         self.disk.lock_state().read_count += 1;

@@ -47,6 +47,46 @@ fn the_limit_on_written_batches_does_not_split_a_flush_of_many_writes() {
 }
 
 #[test]
+fn a_change_that_arrives_during_the_transfer_of_a_flush_joins_that_flush() {
+    let disk = Arc::<SimulatedDisk>::default();
+    let mut engine = Engine::recover_state(disk.open_directory(), &LARGE_CAPACITY).unwrap();
+    assume_hard_disk(&mut engine);
+    let store = DiskStore::start_log(engine).unwrap();
+    create_replica(&store, REPLICA);
+    let submit_write = |sequence| {
+        let (completion, receiver) = create_completion();
+        let mutation = Mutation::Write { offset: 0, data: create_payload(sequence, 2 << 20).into() };
+        store.submit_change(REPLICA, create_append(sequence, mutation), completion);
+        receiver
+    };
+    let (gate, flush_count) = (disk.write_back_gate.write(), disk.lock_state().started_flush_count);
+    disk.lock_state().started_write_back_count = 0;
+    let first = submit_write(1);
+    wait_until("the transfer runs", || disk.lock_state().started_write_back_count > 0);
+    let second = submit_write(2);
+    wait_until("the write stage is idle", || store.engine.pipeline.is_write_stage_idle(&store.engine));
+    drop(gate);
+    [first, second].iter().for_each(|receiver| receiver.recv().unwrap().unwrap());
+    assert_eq!(disk.lock_state().started_flush_count - flush_count, 1);
+}
+
+#[test]
+fn a_commit_gets_a_flush_of_its_own_only_at_its_maximum_age() {
+    let disk = Arc::<SimulatedDisk>::default();
+    let store = open_without_maintenance(&disk).unwrap();
+    create_replica(&store, REPLICA);
+    let counter = store.get_identity().durable_counter;
+    store.commit_entries(REPLICA, Sequence(0));
+    store.engine.pipeline.log_commits(Duration::MAX);
+    wait_until("the write stage is idle", || store.engine.pipeline.is_write_stage_idle(&store.engine));
+    apply_change(&store, REPLICA, Change::Apply(Record::Fence(Epoch(1)))).unwrap();
+    assert_eq!(store.get_identity().durable_counter, counter + 1);
+    store.commit_entries(REPLICA, Sequence(0));
+    store.engine.pipeline.log_commits(Duration::ZERO);
+    wait_until("the commit is logged", || store.get_identity().durable_counter == counter + 2);
+}
+
+#[test]
 fn calibration_measures_slow_flushes_and_leaves_no_file() {
     let disk = Arc::<SimulatedDisk>::default();
     let store = open_without_maintenance(&disk).unwrap();
