@@ -49,6 +49,8 @@ fn the_limit_on_written_batches_does_not_split_a_flush_of_many_writes() {
 #[test]
 fn a_change_that_arrives_during_the_transfer_of_a_flush_joins_that_flush() {
     let disk = Arc::<SimulatedDisk>::default();
+    // After a flush of a few microseconds, the second change would wake no thread for the write stage.
+    disk.lock_state().flush_duration = Duration::from_millis(1);
     let mut engine = Engine::recover_state(disk.open_directory(), &LARGE_CAPACITY).unwrap();
     assume_hard_disk(&mut engine);
     let store = DiskStore::start_log(engine).unwrap();
