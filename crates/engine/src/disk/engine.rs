@@ -64,8 +64,6 @@ pub(super) struct Limits {
     pub saturated_flush_bytes: Option<u64>,
     /// A shorter flush of the log shows that the disk needs no special treatment.
     pub min_slow_flush_duration: Duration,
-    /// Without it, a few queued changes of different replicas keep their order, as the model of the crash tests needs.
-    pub may_sort_short_queue: bool,
     /// A shorter dead range is left to compaction.
     pub min_hole_bytes: u64,
 }
@@ -173,7 +171,6 @@ impl Engine {
 
                 saturated_flush_bytes: allows_direct_writes.then_some(SATURATED_FLUSH_BYTES),
                 min_slow_flush_duration: MIN_SLOW_FLUSH_DURATION,
-                may_sort_short_queue: true,
                 min_hole_bytes: if directory.is_rotational() {
                     MIN_ROTATIONAL_HOLE_BYTES
                 } else {

@@ -447,7 +447,7 @@ impl Pipeline {
         let (mut batches, costs) = (mem::take(&mut state.written), engine.get_disk_costs());
         state.flushing_bytes = mem::take(&mut state.written_bytes);
         state.flush_bytes = costs.compute_transfer_bytes(costs.compute_flush_interval());
-        state.changes.sorts_short_queue = state.flush_bytes > 0 && engine.limits.may_sort_short_queue;
+        state.changes.sorts_short_queue = state.flush_bytes > 0;
         state.last_flush_duration = self.run_unlocked(engine, state, || {
             // Excludes the time that waking another thread takes.
             let start_time = Instant::now();

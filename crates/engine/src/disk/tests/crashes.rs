@@ -1,12 +1,15 @@
 //! Crashes the engine after every write, flush and change of a name.
 
+use std::sync::atomic::Ordering;
+
 use rand::RngExt;
 
 use super::flash::recover_with_flash;
 use super::simulated_disk::{DiskImage, Event, NameChange};
-use super::workload::{ReplicaContents, Workload, read_contents};
+use super::workload::{CompletedChange, ReplicaContents, Workload, read_contents};
 use super::*;
 use crate::MemoryStore;
+use crate::disk::calibration::MIN_SLOW_FLUSH_DURATION;
 use crate::disk::flash::MARKER_NAME;
 use crate::disk::log::segments::FIRST_COPY_SEGMENT;
 use crate::disk::space::preallocation::SPARE_SEGMENT_NAME;
@@ -27,7 +30,7 @@ fn capture_state(model: &MemoryStore) -> State {
 }
 
 struct History {
-    /// The model after each change and each commit.
+    /// The model after each change and each commit, in the order of completion.
     states: Vec<State>,
     acknowledgements: Vec<Acknowledgement>,
     events: Vec<Event>,
@@ -52,6 +55,8 @@ struct CrashTest {
     punches_holes: bool,
     /// The directory is not flushed during prewriting.
     omits_prewrite_name_flushes: bool,
+    /// Many changes wait behind slow flushes and destages, so that the queue sorts and groups them.
+    has_long_queue: bool,
 }
 
 impl CrashTest {
@@ -60,10 +65,13 @@ impl CrashTest {
         let disk = SimulatedDisk::from_image(image);
         disk.lock_state().events = Some(Vec::new());
         disk.lock_state().unflushed_prefix = self.unflushed_prefix;
+        let flush_duration = if self.has_long_queue { MIN_SLOW_FLUSH_DURATION } else { Duration::ZERO };
+        disk.lock_state().flush_duration = flush_duration;
         let threshold = if self.forces_direct_segments { 0 } else { SATURATED_FLUSH_BYTES };
         let store = if self.has_flash {
             let flash = disk.connect_flash();
             flash.lock_state().unflushed_prefix = self.unflushed_prefix;
+            flash.lock_state().flush_duration = flush_duration / 2;
             recover_with_flash(&disk, &flash).unwrap()
         } else if self.is_hard_disk || self.punches_holes {
             let mut engine = Engine::recover_state(disk.open_directory(), &SMALL_CAPACITY).unwrap();
@@ -77,20 +85,30 @@ impl CrashTest {
         } else {
             open_with_threshold(&disk, threshold).unwrap()
         };
-        let create_acknowledgement = |states: &[State]| Acknowledgement {
-            durable_counter: store.get_identity().durable_counter,
-            event_count: disk.lock_state().events.as_ref().unwrap().len(),
-            state_index: states.len() - 1,
+        let observe_store = {
+            let (engine, disk) = (store.engine.clone(), disk.clone());
+            move || Acknowledgement {
+                durable_counter: engine.durable_counter.load(Ordering::Acquire),
+                event_count: disk.lock_state().events.as_ref().unwrap().len(),
+                state_index: 0,
+            }
         };
-        let mut acknowledgements = vec![Acknowledgement::default(), create_acknowledgement(&states)];
+        let mut acknowledgements = vec![
+            Acknowledgement::default(),
+            Acknowledgement { state_index: states.len() - 1, ..observe_store() },
+        ];
         let mut workload = Workload::new(self.seed, states.last().unwrap().1.take_snapshot());
         workload.has_shards = self.has_shards;
+        if self.has_long_queue {
+            workload.change_counts = 8..16;
+        }
+        let mut has_reordered = false;
         for round in 1..=self.round_count {
             if round as u64 == 1 + self.seed % 2 {
                 store.engine.attach_flash().unwrap();
             }
-            thread::scope(|scope| {
-                if round % 6 == 0 {
+            let completed = thread::scope(|scope| {
+                if round % 6 == 0 || self.has_long_queue {
                     scope.spawn(|| store.engine.destage_batches(u64::MAX).unwrap());
                 }
                 // The pieces do not add up to a segment, and the last rounds use only recycled ones.
@@ -104,9 +122,17 @@ impl CrashTest {
                         prewrite.join().unwrap();
                     }
                 }
-                workload.run_changes(&store, |model| states.push(capture_state(model)));
+                workload.run_observed_changes(&store, observe_store.clone())
             });
-            acknowledgements.push(create_acknowledgement(&states));
+            has_reordered |= !completed.is_sorted_by_key(|change| change.submission_index);
+            let model = states.last().unwrap().1.take_snapshot();
+            for CompletedChange { replica, change, observation, .. } in completed {
+                model.submit_change(replica, change, Box::new(drop));
+                model.flush_changes(1);
+                acknowledgements.push(Acknowledgement { state_index: states.len(), ..observation });
+                states.push(capture_state(&model));
+            }
+            acknowledgements.push(Acknowledgement { state_index: states.len() - 1, ..observe_store() });
             workload.commit_entries(&store);
             states.push(capture_state(&workload.model));
             if self.preallocates && round % 4 == 1 {
@@ -127,6 +153,7 @@ impl CrashTest {
             }
         }
         drop(store);
+        assert!(!self.has_long_queue || has_reordered, "changes of different replicas must pass each other");
         assert!(
             !self.forces_direct_segments || disk.lock_state().direct_file_count > 0,
             "the log must have direct segments"
@@ -173,7 +200,13 @@ impl CrashTest {
             })?;
             let is_large_write = matches!(event, Event::Write { bytes, .. } if bytes.len() > 20_000);
             if self.crashes_again && is_large_write && random.random_bool(0.2) {
-                let test = Self { seed: random.random(), round_count: 3, crashes_again: false, ..self };
+                let test = Self {
+                    seed: random.random(),
+                    round_count: 3,
+                    crashes_again: false,
+                    has_long_queue: false,
+                    ..self
+                };
                 test.check_crashes(crashed, states.iter().map(|(_, model)| capture_state(model)).collect())?;
             }
         }
@@ -246,6 +279,7 @@ const CRASH_TEST: CrashTest = CrashTest {
     is_hard_disk: false,
     punches_holes: false,
     omits_prewrite_name_flushes: false,
+    has_long_queue: false,
 };
 
 #[test]
@@ -301,6 +335,21 @@ fn a_crash_while_a_hard_disk_prewrites_and_reuses_segments_loses_no_change() {
     let test = CrashTest { crashes_again: false, ..test };
     assert!(check_crashes(CrashTest { omits_prewrite_name_flushes: true, ..test }).is_err());
     assert!(check_crashes(CrashTest { unflushed_prefix: Some("segment-0"), ..test }).is_err());
+}
+
+#[test]
+fn a_crash_while_the_queue_reorders_replicas_loses_no_change() {
+    let check_crashes =
+        |test: CrashTest| test.check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))]);
+    let test = CrashTest { round_count: 20, has_long_queue: true, crashes_again: false, ..CRASH_TEST };
+    for test in [
+        CrashTest { seed: 10, is_hard_disk: true, ..test },
+        CrashTest { seed: 11, is_hard_disk: true, has_shards: true, forces_direct_segments: true, ..test },
+        CrashTest { seed: 12, has_flash: true, has_shards: true, ..test },
+    ] {
+        check_crashes(test).unwrap();
+        assert!(check_crashes(CrashTest { unflushed_prefix: Some("segment-0"), ..test }).is_err());
+    }
 }
 
 #[test]

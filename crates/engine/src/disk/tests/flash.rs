@@ -24,12 +24,6 @@ pub fn recover_with_flash(
     disk: &Arc<SimulatedDisk>,
     flash: &Arc<SimulatedDisk>,
 ) -> Result<DiskStore, OpenError> {
-    let mut engine = recover_engine(disk, flash)?;
-    engine.limits.may_sort_short_queue = false;
-    Ok(DiskStore::start_log(engine)?)
-}
-
-fn recover_engine(disk: &Arc<SimulatedDisk>, flash: &Arc<SimulatedDisk>) -> Result<Engine, OpenError> {
     let flash = flash.clone();
     let device = FlashDevice {
         open_directory: Box::new(move |_| Ok(flash.open_directory())),
@@ -37,14 +31,14 @@ fn recover_engine(disk: &Arc<SimulatedDisk>, flash: &Arc<SimulatedDisk>) -> Resu
     };
     let engine = Engine::recover_with_flash(disk.open_directory(), &SMALL_CAPACITY, Some(device))?;
     *engine.disk_costs.lock() = DISK_COSTS;
-    Ok(engine)
+    Ok(DiskStore::start_log(engine)?)
 }
 
 /// Returns the disk, its flash, and a store with one replica that destages only when it must.
 fn create_store() -> (Arc<SimulatedDisk>, Arc<SimulatedDisk>, DiskStore) {
     let disk = SimulatedDisk::from_image(DiskImage::default());
     let flash = disk.connect_flash();
-    let store = DiskStore::start_log(recover_engine(&disk, &flash).unwrap()).unwrap();
+    let store = recover_with_flash(&disk, &flash).unwrap();
     create_replica(&store, REPLICA);
     store.engine.attach_flash().unwrap();
     (disk, flash, store)

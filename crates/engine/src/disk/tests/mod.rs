@@ -69,7 +69,6 @@ const HARD_DISK_COSTS: DiskCosts = DiskCosts {
 fn assume_hard_disk(engine: &mut Engine) {
     *engine.disk_costs.get_mut() = HARD_DISK_COSTS;
     engine.limits.min_slow_flush_duration = Duration::ZERO;
-    engine.limits.may_sort_short_queue = false;
 }
 
 fn reclaim_all_space(store: &DiskStore) {

@@ -52,7 +52,7 @@ fn random_operations_match_the_model_across_checkpoints_compactions_and_restarts
         let disk = Arc::<SimulatedDisk>::default();
         let mut store = open_without_maintenance(&disk).unwrap();
         for _ in 0..400 {
-            workload.run_changes(&store, |_| {});
+            workload.run_changes(&store);
             workload.commit_entries(&store);
             match workload.random.random_range(0..60) {
                 0..5 => store.engine.write_checkpoint().unwrap(),
@@ -84,7 +84,7 @@ fn random_operations_match_the_model_during_concurrent_maintenance() {
         let store = DiskStore::open(directory.path(), SMALL_CAPACITY).unwrap();
         assert_eq!(read_contents(&*store).unwrap(), read_contents(&*workload.model).unwrap());
         for _ in 0..200 {
-            workload.run_changes(&*store, |_| {});
+            workload.run_changes(&*store);
             workload.commit_entries(&*store);
             compare_random_reads(&mut workload, &*store);
         }

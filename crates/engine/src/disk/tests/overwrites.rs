@@ -76,8 +76,8 @@ fn an_idle_hard_disk_fills_its_pool_and_then_writes_without_an_append() {
     assert!(!engine.prewrite_if_due(true).unwrap());
     reclaim_all_space(&target.store);
     assert_eq!(engine.pool.get_segment_count(), MAX_POOL_SIZE);
-    // The head is first filled to the end of its zeros.
-    target.write_segments(1);
+    // The head is first filled to the end of its zeros, which only its last batch may exceed.
+    assert!(target.write_segments(1) < RECORD_BYTES.next_multiple_of(4096));
     assert_eq!(target.write_segments(5), 0);
     target.check_account();
 }

@@ -108,7 +108,7 @@ fn random_changes_of_shards_and_objects_match_the_model_across_checkpoints_compa
         let disk = Arc::<SimulatedDisk>::default();
         let mut store = open_without_maintenance(&disk).unwrap();
         for _ in 0..400 {
-            workload.run_changes(&store, |_| {});
+            workload.run_changes(&store);
             match workload.random.random_range(0..40) {
                 0..5 => store.engine.write_checkpoint().unwrap(),
                 5..10 => drop(store.engine.reclaim_space(false).unwrap()),

@@ -2,7 +2,7 @@
 
 use std::mem::discriminant;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -131,11 +131,21 @@ pub struct Workload {
     pub model: Arc<MemoryStore>,
     /// Makes all replicas but the first shards.
     pub has_shards: bool,
+    /// Of one call of `run_changes`
+    pub change_counts: Range<i32>,
+}
+
+pub struct CompletedChange<T> {
+    pub submission_index: usize,
+    pub replica: ReplicaId,
+    pub change: Change,
+    /// Taken during the completion.
+    pub observation: T,
 }
 
 impl Workload {
     pub fn new(seed: u64, model: Arc<MemoryStore>) -> Self {
-        Self { random: StdRng::seed_from_u64(seed), model, has_shards: false }
+        Self { random: StdRng::seed_from_u64(seed), model, has_shards: false, change_counts: 1..5 }
     }
 
     pub fn choose_replica(&mut self) -> ReplicaId {
@@ -214,10 +224,18 @@ impl Workload {
     }
 
     /// Submits a few changes to `store` and to the model, and waits for their results, which must agree.
-    /// Calls `observe_model` after each change of the model.
-    pub fn run_changes(&mut self, store: &dyn Store, mut observe_model: impl FnMut(&MemoryStore)) {
+    pub fn run_changes(&mut self, store: &dyn Store) {
+        self.run_observed_changes(store, || ());
+    }
+
+    /// Like `run_changes`. Returns the changes in the order of completion, which must keep each replica's order.
+    pub fn run_observed_changes<T: Send + 'static>(
+        &mut self,
+        store: &dyn Store,
+        observe_completion: impl Fn() -> T + Clone + Send + 'static,
+    ) -> Vec<CompletedChange<T>> {
         let mut changes = Vec::new();
-        for _ in 0..self.random.random_range(1..5) {
+        for _ in 0..self.random.random_range(self.change_counts.clone()) {
             let replica = self.choose_replica();
             let change = match (self.random.random_range(0..50), self.model.load_replica(replica)) {
                 (_, state) if self.has_shards && replica.0 > 0 => {
@@ -231,22 +249,33 @@ impl Workload {
             let (completion, expected) = create_completion();
             self.model.submit_change(replica, change.clone(), completion);
             self.model.flush_changes(1);
-            observe_model(&self.model);
             changes.push((replica, change, expected.recv().unwrap()));
         }
-        let results = changes.into_iter().map(|(replica, change, expected)| {
-            let (completion, actual) = create_completion();
-            store.submit_change(replica, change, completion);
-            (expected, actual)
-        });
-        for (expected, actual) in results.collect::<Vec<_>>() {
-            let actual = actual.recv().unwrap();
+        let (sender, receiver) = mpsc::channel();
+        for (index, (replica, change, _)) in changes.iter().enumerate() {
+            let (sender, observe_completion) = (sender.clone(), observe_completion.clone());
+            let completion = move |result| _ = sender.send((index, result, observe_completion()));
+            store.submit_change(*replica, change.clone(), Box::new(completion));
+        }
+        drop(sender);
+        let mut completed = Vec::<CompletedChange<T>>::new();
+        while completed.len() < changes.len() {
+            let (submission_index, actual, observation) = receiver.recv().unwrap();
+            let (replica, change, expected) = changes[submission_index].clone();
+            assert!(
+                completed
+                    .iter()
+                    .all(|other| other.replica != replica || other.submission_index < submission_index),
+                "change {submission_index} of {replica:?} has completed after a later one"
+            );
             assert_eq!(
                 actual.as_ref().map_err(discriminant),
                 expected.as_ref().map_err(discriminant),
                 "{actual:?}"
             );
+            completed.push(CompletedChange { submission_index, replica, change, observation });
         }
+        completed
     }
 
     /// Commits a part of one replica's tail in `store` and in the model.
