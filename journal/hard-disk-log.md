@@ -114,3 +114,15 @@ The measured builds also started a disk's write window at its maximum, which was
 - **The limit of small records on a first fill, by calculation.** 512 calls are 23 MiB. On six disks their fragments take 20 ms, their zeros 20 ms, and two flushes 16 ms.
   That allows 410 MiB/s without any CPU time, imbalance or seek, and 385 with the zeros' own commits. Appends allow 273. So 400 needs written blocks or a raw device.
 - **8 x 16 MiB:** a call from an unaligned buffer was three sequential requests at a limit of 8 MiB. We did not measure larger requests.
+
+## Crash tests with a sorted queue
+
+The crash tests first turned the sorting off, because their model applied changes in the order of submission. An independent tester (a model) removed that switch.
+
+| Option | Result |
+|---|---|
+| Accept any prefix for each replica | Not built. It would accept a log that skips a batch of one replica. |
+| **Apply changes to the model in the order of completion** | Recovery must still give a prefix of one order. A separate assertion checks that this order keeps each replica's. |
+
+Each completion is now an acknowledgement, where only the end of a round was. Three planted bugs each failed the case with a long queue:
+a queue that sorts one replica's changes by size, groups that reverse them, and a flush that covers only its first batch.
