@@ -67,3 +67,23 @@ A listing scanned all of an object's extents for each shard. For 20,000 referenc
 
 **Open.** Each shard still calls each object. The default striping has at most 41 objects, so its calls are linear in the shards, but
 `setstripe -c N` has N of both. Skipping the pairs without a fragment needs a new form of `SyncShard`.
+
+## Independent test
+
+An independent tester (a model) compared each read with a model of the file, while 158 files widened. The faults were killed and paused servers, killed
+metadata replicas and workers, drains, restripes and releases. Some runs had mounts of 0.4.0, files of 13 groups, or a metadata restore afterwards.
+No answer was wrong. Two jobs are slower than with 0.4.0, measured at a load average of about 150.
+
+**Small overwrites of one writer's file.** One writer fills 256 MiB, and then 32 ranks on 4 mounts overwrite it. Each of 16 servers is limited to 20 MiB/s.
+
+| MiB/s | 47,008 bytes | 1 MiB | Reads of 1 MiB |
+|---|--:|--:|--:|
+| 0.4.0, two runs | 84, 70 | 240, 260 | 98, 111 |
+| Two objects (kept) | 12 | 268 | 83 |
+| Seven objects from 36 MiB on, by `setstripe`, three runs | 36, 36, 36 | | |
+
+Such writes stay inline, so they reach one primary, and further groups do not help. Seven objects would recover a third of the loss, and give
+every rank's file of 36 to 260 MiB four times the objects. The loss ends at 260 MiB, so the width stays.
+
+**Files of 2 MiB that two calls write.** With the group after the first MiB, each has 8 replicas instead of 2. Eight writers created 131, 169 and 156
+files a second instead of 220, 199 and 175, and the servers used 15 ms of CPU time for each instead of 11.
