@@ -41,8 +41,8 @@ async fn is_deleted_soon(fixture: &Fixture, file: FileId) -> bool {
     fixture.get_attributes(file).await.err() == Some(FileError::StaleHandle.into())
 }
 
-async fn truncate_file(fixture: &Fixture, file: FileId) {
-    let changes = AttributeChanges { size: Some(10), ..Default::default() };
+async fn truncate_file(fixture: &Fixture, file: FileId, size: u64) {
+    let changes = AttributeChanges { size: Some(size), ..Default::default() };
     fixture.set_attributes(&build_user(0), file, changes).await.unwrap();
 }
 
@@ -210,7 +210,7 @@ async fn a_revocation_arrives_at_once_and_is_repeated_until_the_lock_catches_up(
         uses_page_leases: false,
         successor: None,
     });
-    truncate_file(&fixture, file).await;
+    truncate_file(&fixture, file, 10).await;
     let renewal = poll.await.unwrap();
     assert!(start.elapsed() < SECOND / 2);
     let [(_, generation)] = renewal.revocations[..] else { panic!("expected one revocation: {renewal:?}") };
@@ -323,14 +323,16 @@ async fn a_page_lease_is_recalled_while_the_recall_of_an_older_one_is_unacknowle
     let mut renewal = fixture.reassert_locks(session, &[]).await.unwrap();
     assert!(fixture.call(AcquirePageLease { session, file, permit: None }).await.unwrap().has_page_lease);
     // The mount's own truncate leaves its first lease in place.
-    truncate_file(&fixture, file).await;
+    truncate_file(&fixture, file, 10).await;
     let grant = fixture.call(AcquirePageLease { session, file, permit: None }).await.unwrap();
     assert!(grant.has_page_lease);
-    for generation in [grant.capability.generation, grant.capability.generation.get_next()] {
+    // A truncate of a file without objects starts a generation only if it changes the size.
+    let first_generation = grant.capability.generation;
+    for (generation, size) in [(first_generation, 20), (first_generation.get_next(), 30)] {
         fixture.call(WaitForPageRecalls { session: None, file }).await.unwrap();
         renewal = renew_session(&fixture, session, &renewal, &[]).await;
         assert_eq!(renewal.page_recalls, [(file, generation)]);
-        truncate_file(&fixture, file).await;
+        truncate_file(&fixture, file, size).await;
     }
 }
 

@@ -49,7 +49,7 @@ pub struct LimitArguments {
 #[derive(Args)]
 #[command(after_help = "Examples:
   stripefs job show 4242
-  stripefs job show --wait --json --mount /mnt/scratch")]
+  stripefs job show --wait --json --mount /mnt/scratch 4242")]
 pub struct ShowArguments {
     /// A Slurm job ID
     #[arg(env = "SLURM_JOB_ID")]

@@ -145,8 +145,8 @@ fn six_servers_code_large_files_by_default_and_the_commands_say_so() {
     assert_contains(&cluster.run_command("getstripe mnt/1/file"), "code 4+1");
     assert_eq!(cluster.run_command("getstripe --parity-count mnt/1/file"), "1\n");
     assert_eq!(cluster.list_shard_servers("file").len(), 6);
-    // The first 4 MiB have two copies.
-    cluster.wait_for_storage_ratio((4.0 * 2.0 + 20.0 * 1.25) / 24.0);
+    // After a large first write, only the first MiB has two copies.
+    cluster.wait_for_storage_ratio((2.0 + 23.0 * 1.25) / 24.0);
     cluster.wait_for_sweep("file");
     assert_eq!(fs::metadata(cluster.get_path(1, "file")).unwrap().blocks() * 512, FILE_SIZE as u64);
     cluster.assert_stored_content("file", &expected);
