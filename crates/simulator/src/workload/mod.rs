@@ -314,6 +314,16 @@ impl Workload {
         output
     }
 
+    /// Several faults that hide intact data can hide every copy, and a call then reports a loss.
+    fn is_caused_by_hidden_disks(&self, error: &Error) -> bool {
+        let is_loss = matches!(
+            error,
+            Error::Storage { error: StorageError::DataLost(_) | StorageError::BackingLost { .. }, .. }
+                | Error::Metadata(stripefs_protocol::metadata::MetadataError::ObjectLost { .. })
+        );
+        is_loss && !self.is_single_fault.load(Relaxed) && self.cluster.hidden_disk_count.load(Relaxed) > 0
+    }
+
     fn check_error(
         &self,
         name: &str,
@@ -329,17 +339,11 @@ impl Workload {
             Error::Storage { error: StorageError::NoSpace, .. } | Error::File(FileError::NoSpace) => {
                 has_multiple_faults
             }
-            Error::Storage {
-                error: StorageError::DataLost(_) | StorageError::BackingLost { .. }, ..
-            }
-            | Error::Metadata(stripefs_protocol::metadata::MetadataError::ObjectLost { .. }) => {
-                has_multiple_faults && self.cluster.hidden_disk_count.load(Relaxed) > 0
-            }
             // A handle keeps an unlinked file only while its session lasts.
             Error::File(FileError::StaleHandle | FileError::NotFound) => {
                 file.is_unlinked.load(Relaxed) && (has_multiple_faults || !is_open)
             }
-            _ => false,
+            _ => self.is_caused_by_hidden_disks(error),
         };
         self.cluster.recorder.count_event("expected error in", format_args!("{name}"));
         if !is_expected {

@@ -61,20 +61,33 @@ impl RecoverableFile {
             }
             cluster.recorder.count_event("trash", format_args!("Undeleted"));
             cluster.sleep_randomly(1.0..1000.0).await;
-            self.check_file(client).await?;
+            self.check_file(workload, client).await?;
         }
     }
 
-    async fn check_file(&self, client: &Client) -> Result<(), Violation> {
+    async fn check_file(&self, workload: &Workload, client: &Client) -> Result<(), Violation> {
         let page = client.list_trash(&ROOT_USER, FileId::ROOT, TrashQuery::default()).await;
         if page.map_err(describe_error)?.entries.iter().any(|entry| entry.file == self.id) {
             return Err(Violation::WrongTrash(format!("file {} is listed after its undelete", self.id)));
         }
-        let handle = client.open_file(&ROOT_USER, self.id, READ_MASK).await.map_err(describe_error)?;
-        let data = handle.read_at(0, 2 * DATA_LENGTH).await.map_err(describe_error)?;
+        // The data must be intact once the disks are readable again.
+        let data = loop {
+            match self.read_file(client).await {
+                Err(error) if workload.is_caused_by_hidden_disks(&error) => {
+                    workload.cluster.sleep_randomly(100.0..1000.0).await;
+                }
+                result => break result.map_err(describe_error)?,
+            }
+        };
         if data[..] != self.data[..] {
             return Err(Violation::WrongTrash(format!("file {} has other data after its undelete", self.id)));
         }
-        handle.close().await.map_err(describe_error)
+        Ok(())
+    }
+
+    async fn read_file(&self, client: &Client) -> Result<Bytes, Error> {
+        let handle = client.open_file(&ROOT_USER, self.id, READ_MASK).await?;
+        let result = handle.read_at(0, 2 * DATA_LENGTH).await;
+        handle.close().await.and(result)
     }
 }

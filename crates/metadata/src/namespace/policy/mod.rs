@@ -1,6 +1,8 @@
 //! The stored policies, and the commands that change and apply them.
 
 mod selection;
+#[cfg(test)]
+mod tests;
 
 use bytes::Bytes;
 pub(crate) use selection::Selector;
@@ -175,7 +177,8 @@ pub(crate) fn apply_policy(
     now: Timestamp,
 ) -> Result<Vec<(FileId, u64)>> {
     let policy = identity.get_policy(transaction)?;
-    let selector = Selector::new(transaction, &policy, identity.start_time)?;
+    // After a step back of the clock, `start_time` is in the future, and a file that was just changed would seem old.
+    let selector = Selector::new(transaction, &policy, identity.start_time.min(now))?;
     let (root, mut files) = (get_inode(transaction, policy.rule.directory)?, Vec::new());
     // The callee needs none, since this command runs once.
     let id = RequestId { client: ClientId(0), number: 0, watermark: 0 };
