@@ -32,6 +32,8 @@ The time follows the count of messages, commands and thread hops, and no functio
 
 The shared round depends on the rate of the leader's boot clock, as write deadlines do. A lease as long as the election timeout would cost a failover nothing,
 but a transfer of leadership or a restarted follower can end a term sooner. Renewals keep their own round.
+An independent tester (a model) switched the sharing alone in a development build. The median `getxattr` took 187 and 155 µs with it, and 695 and 804 µs without.
+Two mounts got no stale name or attribute in 230,000 checked reads, during 30 kills, stops and pauses of the leader and 10 pauses of a mount.
 
 Together, in three alternating runs. "After" also had the two changes that are reverted. mdtest-hard ran with 16 ranks and 1,920 files.
 
@@ -45,8 +47,8 @@ Together, in three alternating runs. "After" also had the two changes that are r
 | Warm `du` | 4,202, 13,180, 16,054 | 18,504, 9,591, 16,714 |
 
 With 25,600 open files, the slowest call after a kill of the leader took 3.7 s, against 2.3 before. After a kill of a server it took 1.0 s, against 2.9. Those are single runs.
-**Open:** with 102,400 files it took 6.1 s after a kill of the leader, and 0.9 s after that of a server. That failover was not profiled. A new leader still runs one step for
-each unsealed file, and reads the record of each reasserted lock.
+**Open:** with 102,400 files it took 6.1 s after a kill of the leader, and 0.9 s after that of a server. [The cause is in the mounts](bugs/failover_with_many_open_files.md),
+and 0.4.0 has it too.
 
 ## Reverted
 
