@@ -86,7 +86,7 @@ impl ClockObserver {
             pending_steps: Mutex::new(step_time.map(|time| PendingSteps { time, count: 1 })),
             step_signal: Notify::new(),
             unannounced_step_count: AtomicU64::new(0),
-            forward_step_signal: Notify::new(),
+            announcement_signal: Notify::new(),
             announcement_lock: Default::default(),
         }
     }
@@ -106,9 +106,9 @@ pub(super) struct ClusterClock {
     reading: Mutex<Reading>,
     pub pending_steps: Mutex<Option<PendingSteps>>,
     pub step_signal: Notify,
-    /// The steps forward that a client may not know yet.
+    /// The steps in either direction that a client may not know yet.
     unannounced_step_count: AtomicU64,
-    forward_step_signal: Notify,
+    announcement_signal: Notify,
     announcement_lock: tokio::sync::Mutex<()>,
 }
 
@@ -129,10 +129,14 @@ impl ClusterClock {
             *reading = Reading { time, boot_time };
         }
         if time - min_time > CLOCK_TOLERANCE {
-            self.unannounced_step_count.fetch_add(1, SeqCst);
-            self.forward_step_signal.notify_one();
+            self.request_announcement();
         }
         time.max(min_time)
+    }
+
+    fn request_announcement(&self) {
+        self.unannounced_step_count.fetch_add(1, SeqCst);
+        self.announcement_signal.notify_one();
     }
 
     pub fn has_unannounced_step(&self) -> bool {
@@ -150,30 +154,32 @@ impl ClusterClock {
         let steps = pending_steps.get_or_insert(PendingSteps { time: reading.time, count: 0 });
         *steps = PendingSteps { time: steps.time.min(reading.time), count: steps.count + 1 };
         self.step_signal.notify_one();
+        self.request_announcement();
     }
 }
 
 impl Leader {
     /// Runs until it is dropped.
     pub async fn maintain_clock(&self) {
-        let announce_steps = async {
+        let announcements = async {
             loop {
-                self.clock.forward_step_signal.notified().await;
-                self.announce_forward_step().await;
+                self.clock.announcement_signal.notified().await;
+                self.announce_steps().await;
             }
         };
         join4(
             self.correct_large_offsets(),
             self.record_clock(),
             self.reset_times_after_steps(),
-            announce_steps,
+            announcements,
         )
         .await;
     }
 
-    /// Returns once each client has the time after the last step forward, or is silent. A change with that time
-    /// would hide the writes of a client that still has the earlier one.
-    pub async fn announce_forward_step(&self) {
+    /// Returns once each client has the time after the last step, or is silent. After a step forward, a change would
+    /// hide the writes of a client that has the earlier time. After a step back, that client's `stat` would not detect
+    /// the future time that hides the change.
+    pub async fn announce_steps(&self) {
         let _guard = self.clock.announcement_lock.lock().await;
         let step_count = self.clock.unannounced_step_count.load(SeqCst);
         if step_count == 0 {

@@ -321,7 +321,7 @@ impl Leader {
         };
         let mut time = self.clock.get_time();
         if id.is_some() && self.clock.has_unannounced_step() {
-            Box::pin(self.announce_forward_step()).await;
+            Box::pin(self.announce_steps()).await;
             time = self.clock.get_time();
         }
         let command = Command { term: self.term, time, change };

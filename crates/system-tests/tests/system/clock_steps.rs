@@ -173,6 +173,41 @@ async fn a_chmod_just_after_a_small_step_advances_the_change_time() {
     assert!(change_mode(&client, old.file).await.change_time > old.change_time);
 }
 
+/// Closes a file with future times, and returns its attributes just after the cluster clock has stepped back. The leader
+/// resets no file without a writer, so only a client that knows of the step detects those times.
+async fn close_before_large_step(delay_milliseconds: u64) -> (Cluster, Client, Attributes) {
+    let (cluster, client, file) = write_in_future(false).await;
+    // This varies the interval between the step and the client's next periodic renewal.
+    tokio::time::sleep(Duration::from_millis(delay_milliseconds)).await;
+    file.write_at(0, create_data(2, 1)).await.unwrap();
+    let old = file.get_attributes().await.unwrap();
+    file.close().await.unwrap();
+    cluster.environment.set_wall_offset(0);
+    let has_stepped = async || change_mode(&client, FileId::ROOT).await.change_time.seconds < STEP_SECONDS;
+    wait_until("the cluster clock has stepped back", has_stepped).await;
+    (cluster, client, old)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chmod_just_after_a_large_step_replaces_the_change_time() {
+    for delay_milliseconds in [0, 250, 500, 750] {
+        let (_cluster, client, old) = close_before_large_step(delay_milliseconds).await;
+        let new = change_mode(&client, old.file).await;
+        assert!(new.change_time.seconds < STEP_SECONDS, "from {old:?} to {new:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_clients_write_just_after_a_large_step_replaces_the_times() {
+    for delay_milliseconds in [0, 250, 500, 750] {
+        let (cluster, client, old) = close_before_large_step(delay_milliseconds).await;
+        let (file, _) = cluster.open_file().await;
+        file.write_at(2 * UNIT, create_data(3, 1)).await.unwrap();
+        let new = client.get_attributes(old.file).await.unwrap();
+        assert!(new.modification_time.max(new.change_time).seconds < STEP_SECONDS, "from {old:?} to {new:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn times_advance_after_a_change_to_a_leader_whose_clock_is_behind() {
     // The write is up to 9 s after the last record of the clock.

@@ -65,7 +65,14 @@ impl Setup {
 
     /// The first `named_count` servers form a pool of their own.
     async fn start_with_pools<const N: usize>(capacities_mib: [u64; N], named_count: u8) -> Self {
-        let mut options = stripefs_metadata::MetadataOptions::default();
+        Self::start_with_options(capacities_mib, named_count, Default::default()).await
+    }
+
+    async fn start_with_options<const N: usize>(
+        capacities_mib: [u64; N],
+        named_count: u8,
+        mut options: stripefs_metadata::MetadataOptions,
+    ) -> Self {
         options.controller.coding.min_fragment_length = UNIT as u32 / 8;
         options.controller.coding.inline_length = 0;
         let cluster = Cluster::start_sized(N as u8, options, |host, options| {
@@ -313,6 +320,29 @@ async fn a_nearly_full_cluster_takes_overwrites_and_repairs_itself_after_the_los
             }
         }
         assert_eq!(setup.count_degraded_objects().await, 0, "{file_count} files of {stripe_count} stripes");
+    }
+}
+
+/// Its assertion shows a known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "error: NoSpace")]
+async fn overwrites_succeed_just_after_an_approved_stop_in_every_placement() {
+    for placement_seed in 1..=40 {
+        let mut options = stripefs_metadata::MetadataOptions::default();
+        options.controller.placement_seed = Some(placement_seed);
+        let setup = Setup::start_with_options([64; 4], 0, options).await;
+        let (size, mut files) = (55 * RECORD_BYTES, Vec::new());
+        for index in 0..6 {
+            files.push(setup.create_file(&format!("file-{index}"), 1, &[]).await);
+            write_records(&files[index], size).await.unwrap();
+        }
+        sleep_seconds(10).await;
+        if setup.list_stop_blockers(0).await.is_empty() {
+            setup.stop_server(0).await;
+            for file in &files {
+                assert_eq!(write_records(file, size).await, Ok(()), "placement_seed={placement_seed}");
+            }
+        }
     }
 }
 
