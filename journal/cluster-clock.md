@@ -54,6 +54,16 @@ The first version left four cases. An independent tester (a model) saw the first
 A committed upper bound of the clock was considered and not built. Clients continue to write in a metadata outage, so they pass any bound, or else their times stand still.
 With a correct wall clock, a reserve of 10 s would also put times into the future for half an hour.
 
+## Just after a step back
+
+In two simulator seeds, a `chmod` 60 ms after a step back and a new client's write 110 ms after one kept the times of an unsealed file. The leader resets
+a file only once it sees a writer. Until then only `stat` detects the future time, by its client's estimate of the clock, which lagged by up to one renewal.
+The leader now announces a step back as it does a step forward, and grants for writes wait for that too. `a_chmod_just_after_a_large_step_replaces_the_change_time`
+and `a_new_clients_write_just_after_a_large_step_replaces_the_times` failed without the announcement.
+
+By the source, a writer that already has a grant can still learn of the step before another client does. That client's `stat` then shows the old times until
+its renewal arrives or the leader has reset the file. The leader starts both at the step.
+
 ## Cost
 
 One log entry every 10 s, a read of one row four times a second on each replica, and a read of the inode for each grant of a write.

@@ -33,4 +33,4 @@ DSCP mark on the control connections, or holding back large transfers to the ser
 
 Drawing the identifier of a client's counters from the runtime's random numbers changed the random choices in the tests on virtual time, and
 `a_nearly_full_cluster_takes_overwrites_and_repairs_itself_after_the_loss_of_a_server` then got `ENOSPC` with 6 files of one stripe. The identifier now
-derives from the client's ID, and that test passes. Its result thus seems to depend on those choices; that was not traced.
+derives from the client's ID, and that test passes. The failure is [a bug of the failover](bugs/K16_replacements_do_not_fit.md#open-a-failover-without-the-size) that depends on the placement.

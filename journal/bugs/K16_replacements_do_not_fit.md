@@ -35,3 +35,20 @@ them `large_files_get_the_space_that_is_offered`. Many small files would also lo
 
 `fallocate` still reserves nothing. A write takes new space even over existing data, at a rate that depends on its length, so no
 reservation of a range could promise that it succeeds.
+
+## Open: a failover without the size
+
+`a_nearly_full_cluster_takes_overwrites_and_repairs_itself_after_the_loss_of_a_server` failed with 14 of the values 1 to 40 of `STRIPEFS_PLACEMENT_SEED`, always
+with six files of one stripe. Ten got `ENOSPC`, one kept a degraded object, and in three `ok-to-stop` refused. The expected-failure test is
+`overwrites_succeed_just_after_an_approved_stop_in_every_placement`. The log of seed 9 shows these steps:
+
+1. The file is unsealed and was never measured, so the failover plans with `stored_bytes: 0`. It chooses a target with 9 MiB free for an object of 13.75 MiB,
+   although another has 23 MiB.
+2. Overwrites fill that target before the replacement moves.
+3. The abandoned replica has the only second copy of those writes. It keeps its 9 MiB until the next replacement is complete, which first waits for the lost server.
+4. Meanwhile overwrites of the other objects on that target get `ENOSPC`.
+
+With seeds 14 and 18, the parts of one object left no target with space for all of it, and it stayed degraded. That is the state of `full_pool_stays_degraded`, in a pool that is only 86% full.
+
+No fix was built. The candidates are to measure the surviving replica before the choice, or to plan and reserve with its target's mean replica size as `ok-to-stop` does; and to
+start the repair at once if an abandoned replica occupies a full target.
