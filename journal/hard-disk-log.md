@@ -115,6 +115,25 @@ The measured builds also started a disk's write window at its maximum, which was
   That allows 410 MiB/s without any CPU time, imbalance or seek, and 385 with the zeros' own commits. Appends allow 273. So 400 needs written blocks or a raw device.
 - **8 x 16 MiB:** a call from an unaligned buffer was three sequential requests at a limit of 8 MiB. We did not measure larger requests.
 
+## On an idle machine
+
+Three alternating runs of 8 GiB, with the same model for both builds, as medians in MiB/s. `a01062f2` has the joined flushes, the second flush of the flash,
+requests of 16 MiB and the new widths, so these runs do not separate them.
+
+| Case | Disks alone: `8e4ad8fc`, `a01062f2` | With flash: `8e4ad8fc`, `a01062f2` |
+|---|--:|--:|
+| 512 x 1 MiB with a drain | 717, 718 | 767, 783 |
+| 512 x 47,008 B with a drain | 194, 185 | 724, 691 |
+| Its read, and the slowest call of that | 528 and 1.3 s, 434 and 3.5 s | 608 and 1.6 s, 578 and 2.1 s |
+| 8 x 16 MiB | 346, 369 | 1,066, 1,122 |
+| One writer of 1 MiB | 28, 31 | 252, 226 |
+| One writer of 8 KiB, calls/s | 94, 94 | 1,094, 904 |
+
+- The gain from 67 to 79 calls a second on a loaded machine is absent here. The joined flushes show a gain only for one writer of 1 MiB.
+- Small records on disks alone are written 5% and read 18% slower, outside the ranges of the runs. The cause is not isolated.
+- One writer on flash loses 10 to 17%, probably to the second flush that detects a corrupt journal.
+- On tmpfs, `8e4ad8fc` gave 3,257 for `drain-mpi`, 1,831 for `drain-small-wide`, 2,339 for `drain-file-per-rank` and 337 for `single`. The ranges of both builds overlap.
+
 ## Crash tests with a sorted queue
 
 The crash tests first turned the sorting off, because their model applied changes in the order of submission. An independent tester (a model) removed that switch.
