@@ -3,6 +3,7 @@
 //! Concurrent jobs put data of different lifetimes into each segment, and compaction would copy the long-lived part each
 //! time that another part dies. See `journal/hole-punching.md`.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
@@ -29,6 +30,26 @@ struct HolePlan {
     /// The file data outside `holes` that was found live.
     live_bytes: i64,
     remaining_bytes: i64,
+}
+
+/// Spares reclamation the repeated scans of segments whose garbage is scattered. A scan looks up each blob.
+#[derive(Default)]
+pub struct HoleSearch {
+    /// By segment, its garbage when a scan last found too few holes.
+    rejected_garbage_bytes: BTreeMap<u64, i64>,
+    #[cfg(test)]
+    pub scan_count: usize,
+}
+
+impl HoleSearch {
+    /// The garbage must grow geometrically, so that a segment has few scans in its lifetime.
+    fn is_scan_due(&self, segment: u64, garbage_bytes: i64) -> bool {
+        self.rejected_garbage_bytes.get(&segment).is_none_or(|bytes| garbage_bytes > bytes + bytes / 2)
+    }
+
+    pub fn remove_segment(&mut self, segment: u64) {
+        self.rejected_garbage_bytes.remove(&segment);
+    }
 }
 
 impl Engine {
@@ -58,12 +79,29 @@ impl Engine {
     }
 
     /// Punches those of the first `segments` that need no compaction, and returns whether that has released space.
-    pub fn punch_segments(&self, segments: impl Iterator<Item = u64>) -> io::Result<bool> {
-        let index = self.index.get_snapshot();
-        let plans = segments
-            .take(MAX_ROUND_SEGMENT_COUNT)
-            .filter_map(|segment| self.plan_holes(&index, segment).transpose());
-        let plans = plans.collect::<io::Result<Vec<_>>>()?;
+    pub fn punch_segments(
+        &self,
+        search: &mut HoleSearch,
+        segments: impl Iterator<Item = u64>,
+    ) -> io::Result<bool> {
+        let (index, mut plans) = (self.index.get_snapshot(), Vec::new());
+        for (rank, segment) in segments.take(MAX_ROUND_SEGMENT_COUNT).enumerate() {
+            let garbage_bytes = index.get_segment_usage(segment)?.compute_garbage_bytes();
+            // The first segment is about to be copied, which costs far more than its scan.
+            if rank > 0 && !search.is_scan_due(segment, garbage_bytes) {
+                continue;
+            }
+            #[cfg(test)]
+            {
+                search.scan_count += 1;
+            }
+            if let Some(plan) = self.plan_holes(&index, segment)? {
+                search.remove_segment(segment);
+                plans.push(plan);
+            } else {
+                search.rejected_garbage_bytes.insert(segment, garbage_bytes);
+            }
+        }
         drop(index);
         if plans.is_empty() {
             return Ok(false);

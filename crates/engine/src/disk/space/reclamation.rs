@@ -9,6 +9,7 @@ use std::{io, mem, thread};
 use parking_lot::Mutex;
 
 use super::compaction::CopyWriter;
+use super::holes::HoleSearch;
 use super::usage::{FULL_OCCUPANCY, MAX_RECLAIMABLE_OCCUPANCY};
 use crate::disk::Engine;
 use crate::disk::damage::{PAGE_RETRY_INTERVAL, is_transient_error};
@@ -50,6 +51,7 @@ pub struct Reclamation {
     has_retained_segments: bool,
     /// The last checkpoint whose segments were searched for holes before space was low.
     punched_checkpoint: u64,
+    hole_search: HoleSearch,
 }
 
 impl Reclamation {
@@ -61,6 +63,7 @@ impl Reclamation {
             read_error_times: BTreeMap::new(),
             has_retained_segments: false,
             punched_checkpoint: 0,
+            hole_search: HoleSearch::default(),
         }
     }
 
@@ -196,6 +199,7 @@ impl Engine {
         self.read_epoch.wait_for_readers();
         for &segment in &segments {
             state.compacted.remove(&segment);
+            state.hole_search.remove_segment(segment);
             let name = get_segment_name(segment);
             let file = self.directory.open_file(&name);
             let is_damaged = file.as_ref().is_err_and(|error| !is_transient_error(error));
@@ -274,7 +278,9 @@ impl Engine {
         let mut ranked = candidates.clone();
         ranked.sort_by_key(|key| Reverse(compute_score(key)));
         // An idle target has time to copy, which leaves its free space in one piece.
-        if !is_idle && self.punch_segments(ranked.iter().map(|(_, _, segment)| *segment))? {
+        if !is_idle
+            && self.punch_segments(&mut state.hole_search, ranked.iter().map(|(_, _, segment)| *segment))?
+        {
             return Ok(true);
         }
         for keys in [&mut ranked, &mut candidates] {

@@ -1,6 +1,7 @@
 //! Holes release the data of short-lived replicas between that of long-lived ones.
 
 use super::*;
+use crate::disk::space::holes::HoleSearch;
 
 /// Gives segments of 1 MiB.
 const OPTIONS: DiskOptions = DiskOptions { capacity_bytes: Some(256 << 20), write_cache_bytes: None };
@@ -101,7 +102,7 @@ fn data_that_only_an_unlogged_commit_has_replaced_survives_a_crash_after_any_eve
 
     let mut image = disk.lock_state().image.clone();
     disk.lock_state().events = Some(Vec::new());
-    assert!(store.engine.punch_segments([0].into_iter()).unwrap());
+    assert!(store.engine.punch_segments(&mut HoleSearch::default(), [0].into_iter()).unwrap());
     let events = disk.lock_state().events.take().unwrap();
     for event in events {
         image.apply_event(&event);
@@ -133,5 +134,29 @@ fn holes_are_punched_before_writes_wait_for_space() {
     drop(space);
     store.engine.reclaim_space(false).unwrap();
     assert!(disk.lock_state().hole_count > 0 && !has_copies(&disk));
+    check_last_replica(&store);
+}
+
+#[test]
+fn a_segment_with_scattered_garbage_is_scanned_again_only_once_that_has_grown() {
+    let disk = Arc::<SimulatedDisk>::default();
+    disk.lock_state().supports_holes = true;
+    // One record is too short for a hole, and two are not.
+    let mut engine = Engine::recover_state(disk.open_directory(), &OPTIONS).unwrap();
+    engine.limits.min_hole_bytes = RECORD_BYTES * 3 / 2;
+    let (store, mut search) = (DiskStore::start_log(engine).unwrap(), HoleSearch::default());
+    write_replicas(&store);
+    let delete_replica = |replica| {
+        apply_change(&store, ReplicaId(replica), Change::Delete).unwrap();
+        store.engine.write_checkpoint().unwrap();
+    };
+    delete_replica(0);
+    for expected_scan_count in [6, 7] {
+        assert!(!store.engine.punch_segments(&mut search, 0..6).unwrap());
+        assert_eq!(search.scan_count, expected_scan_count);
+    }
+    delete_replica(1);
+    assert!(store.engine.punch_segments(&mut search, 0..6).unwrap());
+    assert_eq!(search.scan_count, 13);
     check_last_replica(&store);
 }
