@@ -1,6 +1,7 @@
 //! Attributes requests to users and Slurm jobs, and measures their duration.
 
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::collections::VecDeque;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -13,6 +14,10 @@ use crate::request::Caller;
 
 /// A thread's job is looked up again after this time, because its ID may have been reused.
 const ACCOUNT_LIFETIME: Duration = Duration::from_secs(10);
+/// A launcher can call before it joins the job's cgroup or executes the program, and an open file keeps its opener's
+/// account. So a thread without a job is looked up again after each of these delays, which cover the account's lifetime.
+const RETRY_DELAYS: [Duration; 3] =
+    [Duration::from_millis(200), Duration::from_secs(2), Duration::from_secs(8)];
 const SHARD_COUNT: usize = 16;
 const MAX_ACCOUNT_COUNT_PER_SHARD: usize = 1024;
 /// The job of a thread beyond this stays unknown for [`ACCOUNT_LIFETIME`].
@@ -40,6 +45,36 @@ pub struct RequestMetrics {
 /// The accounts of recent callers, by thread ID and user ID.
 type Shard = FxHashMap<(u32, u32), (Account, Instant)>;
 
+/// Gives each received account the job of its thread. Returns once the sender is dropped.
+fn run_job_lookups(receiver: &Receiver<(u32, Account)>) {
+    // By the index in `RETRY_DELAYS`, so each queue is ordered by time.
+    let mut retries: [VecDeque<(Instant, (u32, Account))>; RETRY_DELAYS.len()] = Default::default();
+    loop {
+        let next_retry =
+            retries.iter().enumerate().filter_map(|(index, queue)| Some((queue.front()?.0, index))).min();
+        let timeout =
+            next_retry.map_or(Duration::MAX, |(time, _)| time.saturating_duration_since(Instant::now()));
+        let (delay_index, (thread_id, account)) = match receiver.recv_timeout(timeout) {
+            Ok(lookup) => (0, lookup),
+            Err(RecvTimeoutError::Disconnected) => return,
+            Err(RecvTimeoutError::Timeout) => {
+                let Some((_, index)) = next_retry else { continue };
+                let Some((_, lookup)) = retries[index].pop_front() else { continue };
+                (index + 1, lookup)
+            }
+        };
+        let Some(directory) = Thread(thread_id).find_directory() else { continue };
+        if let Some(job) = find_slurm_job(&directory) {
+            account.set_job(job);
+        } else if let Some(queue) = retries.get_mut(delay_index)
+            && queue.len() < MAX_QUEUED_LOOKUP_COUNT
+            && directory.exists()
+        {
+            queue.push_back((Instant::now() + RETRY_DELAYS[delay_index], (thread_id, account)));
+        }
+    }
+}
+
 pub(crate) struct Accounting {
     client: Client,
     shards: [Mutex<Shard>; SHARD_COUNT],
@@ -53,13 +88,7 @@ impl Accounting {
     pub(crate) fn start(client: Client) -> std::io::Result<Self> {
         let (job_lookups, receiver) = sync_channel::<(u32, Account)>(MAX_QUEUED_LOOKUP_COUNT);
         // A lookup can block until the caller's request is answered, so no request waits for one.
-        std::thread::Builder::new().name("job-lookup".into()).spawn(move || {
-            for (thread_id, account) in receiver {
-                if let Some(job) = Thread(thread_id).find_directory().and_then(|path| find_slurm_job(&path)) {
-                    account.set_job(job);
-                }
-            }
-        })?;
+        std::thread::Builder::new().name("job-lookup".into()).spawn(move || run_job_lookups(&receiver))?;
         let options =
             HistogramOpts::new("stripefs_mount_request_duration_seconds", "The time to answer the kernel.");
         let metrics = RequestMetrics {

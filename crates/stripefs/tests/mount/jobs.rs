@@ -1,9 +1,11 @@
 //! The limits and statistics of Slurm jobs.
 
-use std::process::Command;
+use std::io::Write;
+use std::process::{Command, Stdio};
 
 use serde_json::json;
 use stripefs_fuse::control;
+use stripefs_protocol::metadata::CallKind;
 
 use crate::fixture::{CommandRunner, assert_contains, expect_failure};
 use crate::support::*;
@@ -39,4 +41,20 @@ fn a_limited_job_waits_and_only_its_user_sees_its_statistics() {
     let report = run_as_user(5001, &[], &directory, || control::get_job(".".as_ref(), 4242).unwrap());
     assert_eq!(report, Default::default());
     assert_contains(&cluster.run_command("job limit 4242 --calls 0 --rate 0"), "no limit is set");
+}
+
+#[test]
+fn a_file_that_a_launcher_has_opened_counts_for_the_job_that_it_then_executes() {
+    let cluster = start_cluster(1);
+    let directory = cluster.get_path(0, "");
+    let script = r#"exec >"$0"; sleep 0.1; SLURM_JOB_ID=4243 exec cat"#;
+    let mut launcher = Command::new("sh");
+    launcher.args(["-c", script]).arg(directory.join("output")).env_remove("SLURM_JOB_ID");
+    let mut program = launcher.stdin(Stdio::piped()).spawn().unwrap();
+    wait_until("the job has a write", || {
+        program.stdin.as_ref().unwrap().write_all(b"line\n").unwrap();
+        control::get_job(&directory, 4243).unwrap().statistics.latencies[CallKind::Write as usize]
+            != Default::default()
+    });
+    assert!(program.wait().unwrap().success());
 }
