@@ -23,6 +23,17 @@ pub(super) struct Assessment<'a> {
     pub findings: Findings,
 }
 
+/// Returns whether `record` has a fill that `objects` have finished.
+pub(super) fn has_finished_fill(record: &FileRecord, objects: &[FoundObject]) -> bool {
+    record.get_fill().and_then(|fill| fill.swap_generation).is_some_and(|swap_generation| {
+        objects.iter().filter(|object| !object.is_frozen()).all(|object| {
+            object
+                .get_newest_history()
+                .is_some_and(|newest| newest.generation >= swap_generation && !newest.needs_backing)
+        })
+    })
+}
+
 /// Drops the frozen objects that nothing reads. A source is freed before the labels show the end of its fill, so
 /// this ends a fill that is finished and whose source is partly gone.
 fn drop_unused_source(
@@ -31,15 +42,9 @@ fn drop_unused_source(
     evidence: &FileEvidence,
     loss: &DiskLoss,
 ) {
-    let swap_generation = record.get_fill().and_then(|fill| fill.swap_generation);
-    let is_filled = objects.iter().filter(|object| !object.is_frozen()).all(|object| {
-        object
-            .get_newest_history()
-            .is_some_and(|newest| Some(newest.generation) >= swap_generation && !newest.needs_backing)
-    });
     let is_source_gone = objects.iter().any(|object| object.is_frozen() && !object.is_intact(evidence, loss))
         || record.get_backing_copy().is_some_and(|copy| !evidence.has_copy(copy));
-    if swap_generation.is_some() && is_filled && is_source_gone {
+    if has_finished_fill(record, objects) && is_source_gone {
         record.backing = None;
     }
     objects.retain(|object| !object.is_frozen() || record.are_frozen_objects_read());

@@ -11,7 +11,7 @@ use stripefs_layout::{Generation, ObjectId};
 use stripefs_protocol::archive::CopyLabel;
 use stripefs_protocol::inventory::{FileLabel, InventoryContent, ObjectInventory};
 
-use super::assessment::Assessment;
+use super::assessment::{Assessment, has_finished_fill};
 use super::objects::{FoundObject, find_objects};
 use super::{FileEvidence, FileOutcome, FoundCopy, MIN_SKIPPED_ID_COUNT, RestoredDisks};
 use crate::record::{FileOwner, FileRecord, LayoutSummary};
@@ -209,6 +209,19 @@ fn descends_from(label: &LayoutSummary, object: ObjectId) -> bool {
         .any(|ids| object < ids.end && ids.start.0.saturating_sub(object.0) < MIN_SKIPPED_ID_COUNT)
 }
 
+/// Returns the objects that `branch` has frozen, copied and freed, but that `label` still has, in ascending order.
+/// Nothing shows whether the copy has the writes of their returned replicas.
+fn list_freed_sources(label: &LayoutSummary, evidence: &FileEvidence, branch: u64) -> Vec<ObjectId> {
+    let mut objects = find_objects(&label.components, evidence);
+    let is_filled = !label.record.are_frozen_objects_read() || has_finished_fill(&label.record, &objects);
+    objects.retain(|object| {
+        is_filled
+            && object.component.freeze_generation.is_some_and(|generation| generation.get_branch() == branch)
+            && object.get_newest_history().is_some_and(|newest| !is_in_branch(newest, branch))
+    });
+    objects.iter().map(FoundObject::get_id).collect()
+}
+
 /// The history from which a file is restored.
 pub(super) struct Branch<'a> {
     pub evidence: Cow<'a, FileEvidence>,
@@ -237,7 +250,12 @@ pub(super) fn select_branch<'a>(
     let original = original.unwrap_or_else(|| LayoutSummary::new(backup, FileOwner::default(), 0));
     let continued =
         evidence.decode_newest_label()?.filter(|label| label.record.generation.get_branch() == branch);
-    let is_continued = |object| continued.as_ref().is_some_and(|label| descends_from(label, object));
+    let freed_sources =
+        continued.as_ref().map(|label| list_freed_sources(label, evidence, branch)).unwrap_or_default();
+    let is_continued = |object| {
+        continued.as_ref().is_some_and(|label| descends_from(label, object))
+            && freed_sources.binary_search(&object).is_err()
+    };
     let loss = disks.assess_loss(&continued.as_ref().unwrap_or(&original).record, backup);
 
     let mut objects = find_objects(&original.components, &earlier);

@@ -741,6 +741,41 @@ fn a_replica_that_was_never_a_member_proves_no_empty_file_without_the_tier() {
 }
 
 #[test]
+fn a_restripe_whose_label_still_has_its_freed_source_does_not_hide_the_returned_replicas() {
+    const NEW_OBJECT: ObjectId = ObjectId(2 * MIN_SKIPPED_ID_COUNT);
+    let swap_generation = Generation(Generation::BRANCH_LENGTH + 3);
+    // The restripe has started after the first restore, or before it. Its last label can show the fill as running or ended.
+    for (freeze_generation, has_backing, expected) in [
+        (swap_generation, true, (FileOutcome::Outdated, vec![2])),
+        (swap_generation, false, (FileOutcome::Outdated, vec![2])),
+        (Generation(4), false, (FileOutcome::Rebuilt, vec![4])),
+    ] {
+        let mut summary = create_summary(1, false);
+        let mut evidence = create_evidence(&summary, &[(2, 2, [2, 3]), (3, 2, [2, 3])], false);
+        summary.components.push(ComponentObjects { first_object: NEW_OBJECT, ..summary.components[0] });
+        summary.components[0].freeze_generation = Some(freeze_generation);
+        summary.record.generation = swap_generation;
+        let source = SourceRecord::Objects { layout: summary.record.get_layout(), overflow: None };
+        let migration = Some(RunningMigration {
+            id: MigrationId(1),
+            intent: MigrationIntent::new(MigrationKind::Restore, None),
+            retry_count: 0,
+            swap_generation: Some(swap_generation),
+        });
+        summary.record.backing =
+            has_backing.then_some(BackingRecord { source, length: 100, stored_bytes: 100, migration });
+        let new_replicas = [(4, RESTORED_EPOCH, [4, 5]), (5, RESTORED_EPOCH, [4, 5])];
+        evidence.replicas.extend(create_evidence(&summary, &new_replicas, false).replicas);
+        change_inventories(&mut evidence, 4..=5, |inventory| {
+            (inventory.object, inventory.generation) = (NEW_OBJECT, swap_generation);
+        });
+        let (outcome, record) = restore_evidence(evidence, 0);
+        let primaries = record.list_current_objects().map(|object| object.get_primary().id.0);
+        assert_eq!((outcome, Vec::from_iter(primaries)), expected);
+    }
+}
+
+#[test]
 fn a_third_restore_does_not_return_to_the_history_that_the_second_has_rejected() {
     let branch_start = Generation(5).get_next_branch_start();
     for (offset, expected_object) in [(1, 1), (1 + branches::SKIPPED_GENERATION_COUNT, 9)] {
