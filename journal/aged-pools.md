@@ -22,6 +22,17 @@ What limits the last row was not isolated; the seeks between the holes are the l
 - **Not measured:** how the file system's free space fragments over many turnovers, and the reads of segments that are made of holes.
 - **Not built:** a log head for each file. A run cannot exceed what one file has in flight to one disk, so only that, or sorting in a flash journal, makes whole segments die together.
 
+## Scattered garbage
+
+An independent tester (a model) found that the search for holes slowed small overwrites: before each compaction it looked up every blob of up to 64 segments.
+A segment with too few holes is now scanned again only once its garbage has grown by half, or when it is the next to be copied.
+
+| Random writes of 8 KiB, two targets of 256 MiB on tmpfs, 85% full | CPU time of reclamation per write, in two periods of one run (µs) |
+|---|--:|
+| The search ends at the first segment with too few holes | 239, 239 |
+| It scans 64 segments | 1,382, 1,366 |
+| It remembers those segments (a test build) | 347, 354 |
+
 ## tmpfs
 
 **Wrong guess:** that the delay from an `unlink` to the deletion limits the rate. The pool compacted nothing, and wrote 1.28 bytes per byte. Each heartbeat reply grants a quarter of the
