@@ -6,6 +6,7 @@ use stripefs_coding::{ShardAccess, ShardClient};
 use stripefs_controller_state::command::object::{MAX_DAMAGED_RANGE_COUNT, ObjectChange};
 use stripefs_controller_state::record::ObjectRecord;
 use stripefs_layout::MAX_STRIPE_SIZE;
+use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::storage::{CopyPriority, ObjectAccess, Read};
 use stripefs_rpc::Lane;
@@ -21,6 +22,7 @@ pub struct DamageState {
     /// The write set has no intact copy of some bytes, so a standby's must be copied at once.
     pub needs_standby: bool,
     probe_count: usize,
+    is_final_probe_requested: bool,
 }
 
 impl DamageState {
@@ -68,6 +70,21 @@ impl Reconciler {
                 step.change_object(object, ObjectChange::AddDamage(range.clone()));
             }
         }
+    }
+
+    /// Returns whether the damage that an absent source has left in a filled import is yet to be probed. The trash would
+    /// evict a file that ends its import with that.
+    pub(super) fn awaits_final_probe(&mut self, step: &mut Step) -> bool {
+        let (record, mut is_waiting) = (step.record, false);
+        let is_imported = record.get_imported_source().is_some();
+        for object in record.objects.iter().filter(|object| is_imported && !object.damage.is_empty()) {
+            let damage = &mut self.get_tracker(object).damage;
+            if !damage.is_final_probe_requested && damage.probe_count == 0 {
+                (damage.is_final_probe_requested, damage.needs_probe) = (true, true);
+            }
+            is_waiting |= damage.needs_probe || damage.probe_count > 0;
+        }
+        is_waiting && !step.is_due(step.now + TICK_INTERVAL)
     }
 
     /// Reads each damaged range as a client would, to find out whether it was repaired or overwritten.

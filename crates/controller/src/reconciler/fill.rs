@@ -150,7 +150,9 @@ impl Reconciler {
         let record = step.record;
         let are_frozen_objects_read = record.are_frozen_objects_read();
         if record.get_fill().is_some() && self.list_unfilled_objects(record).is_empty() {
-            step.changes.push(FileChange::Backing(BackingChange::FinishFill));
+            if !self.awaits_final_probe(step) {
+                step.changes.push(FileChange::Backing(BackingChange::FinishFill));
+            }
         } else if self.can_finish_map(step) {
             step.changes.push(FileChange::Backing(BackingChange::FinishMap));
         } else if let Some(generation) = record.get_freeze_generation().filter(|_| !are_frozen_objects_read) {

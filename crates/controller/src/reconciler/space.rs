@@ -21,7 +21,7 @@ use stripefs_protocol::metadata::{FileError, WaitReason};
 
 use super::failure_reports::FailureKind;
 use super::step::Action;
-use super::{Mailbox, Reconciler, Step};
+use super::{Mailbox, Reconciler, Step, WorkKind};
 use crate::Controller;
 use crate::conditions::Condition;
 
@@ -257,11 +257,13 @@ impl Reconciler {
         (reservations, admission)
     }
 
-    /// Makes the trash yield to work that waits for space.
+    /// Makes the trash yield to work that waits for space. A restore also waits before its first attempt to reserve,
+    /// so [`Self::update_reservations`] reports its shortage.
     pub(super) fn request_trash_space(&self, step: &mut Step) {
-        if !step.cluster.trash_bytes.is_empty()
-            && self.status.wait_reasons.values().any(|reason| matches!(reason, WaitReason::NoSpace))
-        {
+        let lacks_space = |(kind, reason): (&WorkKind, &WaitReason)| {
+            *kind != WorkKind::Restore && matches!(reason, WaitReason::NoSpace)
+        };
+        if !step.cluster.trash_bytes.is_empty() && self.status.wait_reasons.iter().any(lacks_space) {
             let requested =
                 step.first_queued_migration.as_ref().and_then(|(_, intent)| intent.get_placement());
             let pool = requested
@@ -311,14 +313,21 @@ impl Reconciler {
             added.remove_reservations(
                 &controller.file_reservations.lock().get(&self.file).cloned().unwrap_or_default(),
             );
-            self.space.is_restore_reserved =
-                Some(cluster.find_pool_shortage(&added, HeadroomUse::Forbidden).is_none());
+            let full_target = cluster.find_pool_shortage(&added, HeadroomUse::Forbidden);
+            self.space.is_restore_reserved = Some(full_target.is_none());
             if self.has_restore_space() {
                 controller.replace_reservations(&mut cluster, self.file, &reservations);
                 self.space.published = Some(reservations.clone());
                 mailbox.wake_signal.notify_one();
             } else {
                 reservations = Reservations::default();
+            }
+            // A pool also seems full to a new leader until its targets have reported.
+            if let Some(pool) = full_target.map(|target| cluster.get_server(target).record.pool.clone())
+                && cluster.get_free_and_offered_bytes(&pool).is_some()
+            {
+                drop(cluster);
+                controller.request_trash_space(pool.as_ref());
             }
         }
         let (planned, admission) = self.compute_proposal(record, changes);

@@ -7,6 +7,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefs_layout::{BootTime, FileId};
+use stripefs_planning::restripe::plan_fill;
+use stripefs_planning::space::Reservations;
 use tokio::sync::Notify;
 
 use crate::Controller;
@@ -49,9 +51,26 @@ impl Controller {
         self.cluster.read().get_trash_limit(pool, unlinked_bytes)
     }
 
+    /// Returns what the deletion of `file` will release once it is filled, if its import has yet to start that fill.
+    fn estimate_import_fill(&self, file: FileId) -> Option<Reservations> {
+        let record = self.load_file(file).ok()?;
+        record.get_imported_source().filter(|_| record.is_released())?;
+        let sizes = (record.backing.as_ref()?.length, record.get_backed_bytes());
+        let plan = plan_fill(&self.cluster.read(), (&record.get_striping(), None), sizes, 1, file.0).ok()?;
+        let mut release = Reservations::default();
+        for (target, bytes) in plan.reservations.list_unwritten_bytes() {
+            release.add_releasable_bytes(target, bytes);
+        }
+        Some(release)
+    }
+
     /// Returns those of the orphans `files` that are within the limit of the trash by themselves.
     pub async fn measure_trash_candidates(self: &Arc<Self>, files: &[FileId]) -> Vec<(FileId, PoolBytes)> {
-        let releases = join_all(files.iter().map(|&file| self.estimate_release(file, true))).await;
+        let estimate_release = async |&file: &FileId| match self.estimate_import_fill(file) {
+            None => self.estimate_release(file, true).await,
+            release => release,
+        };
+        let releases = join_all(files.iter().map(estimate_release)).await;
         let measure_file = |(&file, release): (&FileId, Option<_>)| {
             let sums = self.cluster.read().sum_by_pool(&release?);
             let pool_bytes = Vec::from_iter(sums.into_iter().map(|(pool, sum)| (pool, sum.releasable_bytes)));
@@ -84,8 +103,15 @@ impl Controller {
         }
     }
 
-    /// Call if a drain finds no destination for `file`.
+    /// Call if a drain finds no destination for `file`. It has no effect during an outage, which may be the cause.
     pub(crate) fn report_unmovable_file(&self, file: FileId) {
+        let cluster = self.cluster.read();
+        let may_return = |&target: &_| {
+            !cluster.is_reachable(target) && !cluster.is_lost(target) && !cluster.is_draining(target)
+        };
+        if cluster.targets.keys().any(may_return) {
+            return;
+        }
         let mut files = self.trash.unmovable_files.lock();
         if files.len() < MAX_UNMOVABLE_COUNT {
             files.insert(file);

@@ -35,17 +35,19 @@ pub(super) const ROOT_USER: User = User { uid: 0, gid: 0, supplementary_groups: 
 pub(crate) struct ImportedInode {
     file: FileId,
     digest: [u8; 32],
+    /// Not in the digest, because ZFS and XFS change it for an idle file, also between the reads of two of its links.
+    stored_bytes: u64,
 }
 
 fn compute_digest(inode: &SourceInode) -> [u8; 32] {
-    blake3::hash(&encode_value(inode)).into()
+    blake3::hash(&encode_value(&SourceInode { stored_bytes: 0, ..inode.clone() })).into()
 }
 
-/// Returns the file that has all attributes of `inode`.
-fn find_equal_file(view: &dyn View, import: ImportId, inode: &SourceInode) -> Result<Option<Inode>> {
+/// Returns the file that has the digest of `inode`, with its stored bytes.
+fn find_equal_file(view: &dyn View, import: ImportId, inode: &SourceInode) -> Result<Option<(Inode, u64)>> {
     let row = SOURCE_INODES.get_row(view, &(import, inode.version.inode))?;
-    let file = row.filter(|row| row.digest == compute_digest(inode)).map(|row| find_inode(view, row.file));
-    Ok(file.transpose()?.flatten())
+    let Some(row) = row.filter(|row| row.digest == compute_digest(inode)) else { return Ok(None) };
+    Ok(find_inode(view, row.file)?.map(|file| (file, row.stored_bytes)))
 }
 
 /// Returns the path of the request's directory in the source, if that directory is in the request's import.
@@ -71,8 +73,10 @@ pub(crate) fn compare_entries(
     for entry in &request.entries {
         let file = find_entry(view, directory, &entry.name)?.map(|stored| stored.file);
         let equal = find_equal_file(view, request.pass.import, &entry.inode)?;
-        let mut is_equal =
-            equal.is_some_and(|inode| Some(inode.file) == file && inode.access_time == entry.access_time);
+        let mut is_equal = equal.is_some_and(|(inode, stored_bytes)| {
+            Some(inode.file) == file
+                && (inode.access_time, stored_bytes) == (entry.access_time, entry.inode.stored_bytes)
+        });
         if let Some(file) = file.filter(|_| is_equal && entry.inode.has_several_links) {
             // The link in its record may have left the source without a change of the file.
             let (record, path) = (FILES.get_row(view, &file)?, path.join_name(&entry.name));
@@ -193,7 +197,7 @@ impl DirectoryUpdate<'_> {
             Some(entry) => Some(entry.file),
             None if is_directory => None,
             None => find_equal_file(self.transaction, self.import, source)?
-                .map(|inode| inode.file)
+                .map(|(inode, _)| inode.file)
                 .filter(|file| source.has_several_links || Some(*file) == stored_file),
         };
         let is_linked = kept_inode.is_some() && kept_inode == stored_file;
@@ -216,7 +220,7 @@ impl DirectoryUpdate<'_> {
                 SourceFile { import: self.import, path: self.path.join_name(name), version: source.version };
             set_imported_source(self.transaction, file, backing, source.stored_bytes)?;
         }
-        let row = ImportedInode { file, digest: compute_digest(source) };
+        let row = ImportedInode { file, digest: compute_digest(source), stored_bytes: source.stored_bytes };
         SOURCE_INODES.put_row(self.transaction, &(self.import, source.version.inode), &row);
         Ok(true)
     }

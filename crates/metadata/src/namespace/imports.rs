@@ -15,7 +15,7 @@ use super::inode::Content;
 use super::unlink::delete_inode;
 use super::{find_entry, find_inode, get_inode, get_path_suffix};
 use crate::failure::{Failure, Result, require_condition};
-use crate::state::tables::{IMPORTS, SOURCE_INODES};
+use crate::state::tables::{IMPORTS, PUBLICATION_TIMES, SOURCE_INODES, get_counters};
 
 /// Each request reads all of them.
 const MAX_IMPORT_COUNT: usize = 1024;
@@ -128,7 +128,25 @@ fn publish_import(transaction: &mut dyn Transaction, pass: ImportPass, now: Time
     let mut progress = IMPORT_PROGRESS.get_row(transaction, &import)?.unwrap_or_default();
     progress.published = Some(progress.remaining);
     IMPORT_PROGRESS.put_row(transaction, &import, &progress);
+    record_publication(transaction, import, now)
+}
+
+/// The IDs of the import's files lie between its own and the last one. That range also has other files.
+fn record_publication(transaction: &mut dyn Transaction, import: ImportId, now: Timestamp) -> Result<()> {
+    let earlier_time = find_publication_time(transaction, import)?;
+    for (file, _) in PUBLICATION_TIMES.scan_rows(transaction, &(), Some(&import), usize::MAX)? {
+        PUBLICATION_TIMES.delete_row(transaction, &file);
+    }
+    let last_file = get_counters(transaction)?.last_file;
+    PUBLICATION_TIMES.put_row(transaction, &import, &earlier_time);
+    PUBLICATION_TIMES.put_row(transaction, &last_file, &Some(now));
     Ok(())
+}
+
+/// Returns the time until which `file` may have been in an unpublished import, where nobody could use it.
+pub(super) fn find_publication_time(view: &dyn View, file: FileId) -> Result<Option<Timestamp>> {
+    let previous_file = FileId(file.0.saturating_sub(1));
+    Ok(PUBLICATION_TIMES.scan_rows(view, &(), Some(&previous_file), 1)?.pop().and_then(|(_, time)| time))
 }
 
 /// Returns whether no row is left.

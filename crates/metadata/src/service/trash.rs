@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stripefs_consensus::{StoreError, View};
 use stripefs_controller::Controller;
-use stripefs_controller_state::record::tables::{DAMAGED_FILES, FAILED_RESTORES};
+use stripefs_controller_state::record::tables::{DAMAGED_FILES, FAILED_RESTORES, FILES};
 use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{DiscardTrash, MetadataError, Undelete};
@@ -67,9 +67,13 @@ pub(super) fn publish_pool_bytes(view: &dyn View, controller: &Controller) -> Re
     Ok(())
 }
 
-/// `status` and `fsck` would report such a file, although nobody can name it.
+/// `status` and `fsck` would report such a file, although nobody can name it. An import's fill also fails while its
+/// source is unmounted, which loses nothing.
 fn is_unreadable(view: &dyn View, file: FileId) -> Result<bool> {
-    Ok(DAMAGED_FILES.get_row(view, &file)?.is_some() || FAILED_RESTORES.get_row(view, &file)?.is_some())
+    let is_reported =
+        DAMAGED_FILES.get_row(view, &file)?.is_some() || FAILED_RESTORES.get_row(view, &file)?.is_some();
+    Ok(is_reported
+        && FILES.get_row(view, &file)?.is_some_and(|record| record.get_imported_source().is_none()))
 }
 
 /// The next files to evict.
@@ -185,7 +189,11 @@ impl Leader {
             let failed = FAILED_RESTORES.scan_rows(view, &(), last_failed.as_ref(), EVICTION_BATCH_SIZE)?;
             let pages: [Vec<_>; 2] =
                 [damaged.iter().map(|row| row.0).collect(), failed.iter().map(|row| row.0).collect()];
-            search.named_files.extend(pages.iter().flatten());
+            for &file in pages.iter().flatten() {
+                if find_removal_time(view, file)?.is_some() && is_unreadable(view, file)? {
+                    search.named_files.push(file);
+                }
+            }
             Ok((search.list_candidates(view)?, pages.map(|page| page.get(EVICTION_BATCH_SIZE - 1).copied())))
         };
         let (candidates, next_cursors) = self.read_applied_state(read).await?;

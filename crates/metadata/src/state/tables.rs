@@ -66,6 +66,9 @@ pub(crate) const CLOCK: Table<(), ClockRecord> = Table::new(45);
 pub(crate) const IMPORTS: Table<ImportId, ImportRecord> = Table::new(103);
 /// Keyed by the inode number in the source. An import needs its rows until it is published.
 pub(crate) const SOURCE_INODES: Table<(ImportId, u64), ImportedInode> = Table::new(104);
+/// For the files from the previous key, exclusive, up to this one: the last publication of an import that was
+/// unpublished when they were created.
+pub(crate) const PUBLICATION_TIMES: Table<FileId, Option<stripefs_layout::Timestamp>> = Table::new(97);
 /// Keyed by the kind and ID of the subject.
 pub(crate) const JOB_LIMITS: Table<(u8, u64), (JobSubject, JobLimits)> = Table::new(91);
 pub(crate) const TRASH: Table<FileId, TrashRecord> = Table::new(60);

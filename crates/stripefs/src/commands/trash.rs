@@ -16,7 +16,9 @@ use stripefs_cli_common::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileA
 use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::compute_checksum;
 use stripefs_protocol::metadata::{FileKind, MAX_TRASH_BATCH_SIZE, Name, TrashEntry, TrashQuery};
-use stripefs_terminal::output::{escape_control_characters, escape_path, format_table, print_line};
+use stripefs_terminal::output::{
+    escape_control_characters, escape_path, format_table, print_diagnostic, print_line,
+};
 use stripefs_terminal::size::format_size;
 
 use super::inspection::find::parse_age;
@@ -299,12 +301,27 @@ impl Recovery<'_> {
         failures.get_result()
     }
 
+    /// After `rm -r DIR; mkdir DIR`, the directory at `location` has none of its predecessor's trash.
+    async fn report_replaced_file(&self, location: &Location) {
+        let Some((directory, name)) = split_name(location) else { return };
+        // The parent may be unreadable, or outside the mount.
+        if self.list_recent_entries(&directory, Some(&name)).await.is_ok_and(|entries| !entries.is_empty()) {
+            print_diagnostic(format_args!(
+                "stripefs: {}: the trash has an earlier file or tree of this name; pass --as NAME to recover it",
+                location.format_argument()
+            ));
+        }
+    }
+
     /// Gives the file at `location` its name back, after those of its removed ancestors. Returns its new location, and
     /// whether it is a directory.
     async fn recover_name(&self, location: &Location, is_argument: bool) -> Result<(Location, bool)> {
         let id = self.arguments.id.filter(|_| is_argument);
         let new_name = self.arguments.new_name.as_ref().filter(|_| is_argument);
         if id.is_none() && new_name.is_none() && self.access.is_directory(location).await? {
+            if is_argument {
+                self.report_replaced_file(location).await;
+            }
             return Ok((location.clone(), true));
         }
         let (directory, name) = split_name(location).context("the path has no file name")?;

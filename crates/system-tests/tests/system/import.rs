@@ -3,14 +3,19 @@
 use std::sync::Arc;
 
 use stripefs_client::*;
+use stripefs_engine::Store;
 use stripefs_import::{ImportError, Importer, PassReport};
+use stripefs_layout::MIB;
 use stripefs_metadata::MetadataOptions;
-use stripefs_protocol::import::{ImportPass, ImportStatus, ListImports, PublishImport, RemoveImport};
-use stripefs_protocol::metadata::{ArchiveAction, MetadataError, PauseMigrations, Residency};
+use stripefs_protocol::import::*;
+use stripefs_protocol::metadata::{
+    AddPolicy, ArchiveAction, MetadataError, PauseMigrations, PolicyAction, PolicyRule, Residency,
+};
 use stripefs_runtime::Runtime;
-use stripefs_source_tree::MemoryTree;
+use stripefs_source_tree::{Description, MemoryTree, SourceTree};
 
 use crate::fixture::*;
+use crate::trash;
 
 struct Fixture {
     cluster: Cluster,
@@ -261,4 +266,113 @@ async fn the_publication_recalls_a_cached_absence_and_replaces_no_name() {
     }
     fixture.administration.call(PublishImport { pass }).await.unwrap();
     mount.stat_path(ROOT, "/new").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_that_has_space_evicts_no_trash() {
+    let fixture = Fixture::start().await;
+    trash::write_file(&fixture.client, ROOT, "/removed", 1, 1).await;
+    fixture.client.remove_path(ROOT, "/removed").await.unwrap();
+    fixture.cluster.wait_until_quiescent().await;
+    fixture.source.write_file("file", vec![1; 10]);
+    fixture.source.set_read_error(Some(libc::ETIMEDOUT));
+    fixture.publish_import().await;
+    sleep_seconds(5).await;
+    fixture.cluster.restart_metadata();
+    sleep_seconds(10).await;
+    fixture.source.set_read_error(None);
+    fixture.wait_for_fills().await;
+    sleep_seconds(5).await;
+    assert_eq!(trash::list_names(&fixture.client, ROOT, FileId::ROOT).await, ["removed"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_are_removed_before_their_fill_count_toward_the_limit_of_the_trash() {
+    let fixture = Fixture::start().await;
+    let disks = &fixture.cluster.disks;
+    disks.iter().for_each(|disk| disk.set_capacity(64 * MIB));
+    sleep_seconds(10).await;
+    (0..20).for_each(|index| fixture.source.write_file(&index.to_string(), vec![1; MIB as usize]));
+    fixture.publish_import().await;
+    for index in 0..20 {
+        fixture.client.remove_path(ROOT, format!("/new/{index}")).await.unwrap();
+    }
+    fixture.wait_for_fills().await;
+    fixture.cluster.wait_until_quiescent().await;
+    let stored_bytes: u64 = disks.iter().map(|disk| disk.get_usage().stored_bytes).sum();
+    let max_bytes = disks.len() as u64 * 64 * MIB / 20;
+    assert!((1..=max_bytes).contains(&stored_bytes), "the trash stores {stored_bytes} of {max_bytes} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_file_stays_in_the_trash_while_its_source_is_absent() {
+    let fixture = Fixture::start().await;
+    ["early", "late"].into_iter().for_each(|path| fixture.source.write_file(path, vec![1; 10]));
+    fixture.pause_fills(true).await;
+    fixture.publish_import().await;
+    fixture.client.remove_path(ROOT, "/new/early").await.unwrap();
+    ["early", "late"].into_iter().for_each(|path| fixture.source.rename_tree(path, &format!("{path}.moved")));
+    fixture.pause_fills(false).await;
+    sleep_seconds(10).await;
+    fixture.client.remove_path(ROOT, "/new/late").await.unwrap();
+    sleep_seconds(10).await;
+    ["early", "late"].into_iter().for_each(|path| fixture.source.rename_tree(&format!("{path}.moved"), path));
+    fixture.wait_for_fills().await;
+    let directory = fixture.client.resolve_path(ROOT, "/new").await.unwrap();
+    let entries = trash::list_entries(&fixture.client, ROOT, directory).await.into_iter();
+    let entries = entries.map(|entry| (entry.file, entry.name)).collect();
+    fixture.client.undelete_files(ROOT, directory, entries).await.unwrap();
+    assert_eq!(fixture.list_names("/new").await, ["early", "late"]);
+    assert_eq!(fixture.read_file("early").await.unwrap(), [(1, 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_counts_the_age_of_an_imported_file_from_the_publication() {
+    const AGE_SECONDS: u64 = 40;
+    let fixture = Fixture::start().await;
+    let rule = PolicyRule {
+        directory: FileId::ROOT,
+        action: PolicyAction::Purge,
+        age_seconds: AGE_SECONDS as u32,
+        interval_seconds: 2,
+        uid: None,
+        size: None,
+        name_pattern: None,
+        pool: None,
+    };
+    fixture.source.write_file("empty", Vec::new());
+    fixture.source.write_file("file", vec![1; 10]);
+    let earlier_pass = fixture.importer.begin_pass(FileId::ROOT, b"earlier"[..].into()).await.unwrap().pass;
+    fixture.importer.run_pass(earlier_pass).await.unwrap();
+    fixture.prepare_import().await;
+    fixture.administration.call_with_id(|id| AddPolicy { id, name: "purge".into(), rule }).await.unwrap();
+    sleep_seconds(2 * AGE_SECONDS).await;
+    fixture.administration.call(PublishImport { pass: earlier_pass }).await.unwrap();
+    sleep_seconds(AGE_SECONDS / 2).await;
+    assert_eq!(fixture.publish_import().await.changed_count, 0);
+    assert_eq!(fixture.list_names("/earlier").await, ["empty", "file"]);
+    sleep_seconds(AGE_SECONDS - 5).await;
+    assert_eq!(fixture.list_names("/earlier").await, [""; 0]);
+    assert_eq!(fixture.list_names("/new").await, ["empty", "file"]);
+    sleep_seconds(15).await;
+    assert_eq!(fixture.list_names("/new").await, [""; 0]);
+}
+
+/// ZFS and XFS change the block count of an idle file.
+#[tokio::test(start_paused = true)]
+async fn hard_links_stay_one_file_if_its_block_count_changes_during_the_pass() {
+    let fixture = Fixture::start().await;
+    fixture.source.write_file("first", vec![1; 10]);
+    fixture.source.link_file("first", "second");
+    let pass = fixture.begin_pass().await;
+    fixture.importer.run_pass(pass).await.unwrap();
+    let path = SourcePath { root: "/old".into(), relative: "second".into() };
+    let Description { inode, access_time, .. } = fixture.source.describe_file(&path).unwrap();
+    let inode = SourceInode { stored_bytes: 5, ..inode };
+    let entries = vec![SourceEntry { name: b"second"[..].into(), inode, access_time }];
+    let directory = fixture.client.look_up_name(ROOT, pass.import, TREE_NAME).await.unwrap().file;
+    let request = UpdateImport { pass, directory, path: Bytes::new(), entries, removed_names: Vec::new() };
+    assert_eq!(fixture.administration.call(request).await.unwrap().changed_count, 1);
+    fixture.administration.call(PublishImport { pass }).await.unwrap();
+    assert_eq!(fixture.client.stat_path(ROOT, "/new/first").await.unwrap().link_count, 2);
 }

@@ -13,6 +13,7 @@ use super::{Policy, ROOT_USER};
 use crate::failure::Result;
 use crate::namespace::access_times::{compute_max_lag, compute_resolution, get_tracking_start};
 use crate::namespace::find::{list_pool_targets, list_targets};
+use crate::namespace::imports::find_publication_time;
 use crate::namespace::{Inode, find_files};
 use crate::state::tables::INODES;
 
@@ -80,13 +81,20 @@ impl<'a> Selector<'a> {
         }))
     }
 
+    fn has_age(&self, last_use_seconds: i64) -> bool {
+        let age_seconds = i64::from(self.policy.rule.age_seconds);
+        // Times are rounded down, so only a greater difference proves the age.
+        age_seconds == 0 || self.now.seconds.saturating_sub(last_use_seconds) > age_seconds
+    }
+
     fn select_rows(
         &self,
+        view: &dyn View,
         parent: FileId,
         name: &Name,
         inode: &Inode,
         record: &FileRecord,
-    ) -> Option<PolicyCandidate> {
+    ) -> Result<Option<PolicyCandidate>> {
         let needs_action = match self.policy.rule.action {
             PolicyAction::Purge => true,
             PolicyAction::Archive => {
@@ -101,17 +109,20 @@ impl<'a> Selector<'a> {
         let is_idle =
             record.queued_migrations.is_empty() && record.migration.is_none() && record.get_fill().is_none();
         let last_use_seconds = self.compute_last_use(inode, record);
-        let age_seconds = i64::from(self.policy.rule.age_seconds);
-        // Times are rounded down, so only a greater difference proves the age.
-        let is_old = age_seconds == 0 || self.now.seconds.saturating_sub(last_use_seconds) > age_seconds;
-        (needs_action && is_idle && is_old).then(|| PolicyCandidate {
+        let mut is_selected = needs_action && is_idle && self.has_age(last_use_seconds);
+        // An imported file has the change time of its first pass, which can precede the publication by weeks.
+        if is_selected && self.policy.rule.action == PolicyAction::Purge {
+            is_selected =
+                find_publication_time(view, inode.file)?.is_none_or(|time| self.has_age(time.seconds));
+        }
+        Ok(is_selected.then(|| PolicyCandidate {
             parent,
             name: name.clone(),
             file: inode.file,
             bytes: record.stored_bytes,
             freed_bytes: 0,
             last_use_seconds,
-        })
+        }))
     }
 
     pub(super) fn select_file(
@@ -122,7 +133,7 @@ impl<'a> Selector<'a> {
         file: FileId,
     ) -> Result<Option<PolicyCandidate>> {
         let rows = self.load_matching_file(view, name, file)?;
-        Ok(rows.and_then(|(inode, record)| self.select_rows(parent, name, &inode, &record)))
+        rows.map_or(Ok(None), |(inode, record)| self.select_rows(view, parent, name, &inode, &record))
     }
 
     /// `count_freed_bytes` returns what a release of a file frees.
@@ -145,7 +156,7 @@ impl<'a> Selector<'a> {
                 && let Some((inode, record)) = self.load_matching_file(view, &entry.name, entry.file)?
             {
                 let count_bytes = || if is_release { count_freed_bytes(&record) } else { 0 };
-                if let Some(candidate) = self.select_rows(parent, &entry.name, &inode, &record) {
+                if let Some(candidate) = self.select_rows(view, parent, &entry.name, &inode, &record)? {
                     page.candidates.push(PolicyCandidate { freed_bytes: count_bytes(), ..candidate });
                 } else if is_release && has_queued_release(view, &record)? {
                     page.queued_bytes = page.queued_bytes.saturating_add(count_bytes());

@@ -76,3 +76,18 @@ async fn a_drain_moves_the_trash_only_if_it_has_a_destination() {
     drain_servers(&[2, 3]).await;
     assert!(list_names(&setup.client, ROOT, shared).await.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_whose_destinations_are_down_keeps_the_trash() {
+    let (setup, shared) = start_setup().await;
+    let striping = Striping::new(UNIT, StripeCount::AtMost(4));
+    setup.client.set_striping(ROOT, shared, Some(striping)).await.unwrap();
+    remove_new_file(&setup, ALICE, "file", 1).await;
+    let reconnections = [3, 4].map(|host| setup.cluster.disconnect_server(get_address(host)));
+    sleep_seconds(5).await;
+    setup.drain_servers(&[0]).await;
+    sleep_seconds(10).await;
+    reconnections.into_iter().for_each(|reconnect| reconnect());
+    wait_until("the server is empty", async || setup.list_stored_bytes()[0] == 0).await;
+    assert_eq!(list_names(&setup.client, ROOT, shared).await, ["file"]);
+}
