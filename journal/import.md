@@ -22,6 +22,15 @@ The command waits 1.1 s between the last pass and the publication. A later write
 
 A file with several links stores one path. If that link's directory leaves the source, no time of the file changes, so each pass stores the path again.
 
+## Faults that an independent tester (a model) found
+
+| Fault | Fix | Rejected |
+|---|---|---|
+| A purge with an age of 20 s took a tree that had been prepared for 40 s, within 3 s of its publication. The files had the change time of their first pass. | The publication records its time for the range of file IDs since the first pass. A purge is so late for other files in that range. | New change times in the last pass, which would commit every file. A time in the tree's root, which a moved subdirectory loses. |
+| 600 MiB were removed before their fill. The trash had charged them as empty, so their fills took the whole pool, and a write got `ENOSPC`. | The trash charges what a plan of the fill would store. Until the fill, `df` is too high by that, which is at most 5% of the pool. | Starting the fill at the removal, which ends the bound of 256 fills. A charge at the fill's end, which a leader change loses. |
+| A source that was unmounted for 4 s evicted a removed file, with the bytes that were appended to it. | A failed fill evicts no imported file. | |
+| Two links became two files if the block count changed between their reads. This was shown only with a source in memory. | The digest omits the count. | |
+
 ## Checks
 
 A quarter of the simulator's rounds import a tree during their faults, and change the source of one file after the publication. `--defect hide-source-change` shows that the

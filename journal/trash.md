@@ -28,6 +28,9 @@ None of the rejected options was built.
 - **Retention by the cluster clock.** The simulator's hosts differ by up to 100 s. In 1 of its first 24 seeds, a leader change stepped the clock forward, and a file was
   gone after 2.4 s. A wrong year would have emptied the trash. A counter that the leader advances replaced it.
 - **Tests of deletion.** Five of 577 tests in virtual time expected space or copies to go at an unlink. They now empty the trash, and assert the same.
+- **Any restore emptied the trash.** A restore waits with `NoSpace` before its first attempt to reserve, and the trash yielded to that reason. An independent tester (a model)
+  lost the whole trash of an empty pool by reading one released file. Now only a refused reservation evicts, once all targets have reported.
+- **A drain during an outage** had no destination, and evicted its files. It now waits while a target may return.
 
 ## Hazards that the design covers
 
@@ -55,4 +58,4 @@ full pool and the main job remain unmeasured.
 | MiB/s of 64 MiB checkpoints that a rename rotates | 198, 233, 195 | 252, 247, 194 |
 
 In one of three harness runs of up to 25 s, the trash lacked a file that had just been removed. That run drained one of four servers, and killed another. A drain without a destination
-evicts its files even if an outage is the cause, which would explain it. The cause was not confirmed.
+then evicted its files even if an outage was the cause. That or a restore would explain it, but neither was confirmed for that run.
