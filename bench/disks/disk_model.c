@@ -8,6 +8,7 @@
 #include <math.h>
 #include <pthread.h>
 #include <stdbool.h>
+#include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -21,8 +22,9 @@ static bool is_reordering;
 /* The time at which the disk finishes the work that it has begun. */
 static double idle_time;
 static struct {
-    double seek_count, flush_count, written_bytes, read_bytes, busy_s;
+    double seek_count, flush_count, written_bytes, read_bytes, busy_s, seek_s, flush_s;
 } *counters;
+static FILE *trace_file;
 
 static double get_time(void) {
     struct timespec time;
@@ -40,6 +42,15 @@ static void add_busy_time(double start_time, double duration_s) {
     counters->busy_s += duration_s;
 }
 
+/* Logs the work that the last add_busy_time() has added, in Unix time. */
+static void trace_request(const char *kind, off_t offset, size_t size, double duration_s) {
+    if (!trace_file) return;
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    double end_time = now.tv_sec + now.tv_nsec / 1e9 + idle_time - get_time();
+    fprintf(trace_file, "%.6f %.6f %s %jd %zu\n", end_time - duration_s, end_time, kind, (intmax_t)offset, size);
+}
+
 /* The FIFO model, which runs on one thread. */
 
 static const double FIFO_WRITE_CACHE_S = 0.032;
@@ -49,6 +60,8 @@ static void transfer_in_order(off_t offset, size_t size, bool is_write) {
     double delay_s = offset < head_offset ? seek_s : fmin(seek_s, (offset - head_offset) / bytes_per_s);
     counters->seek_count += delay_s == seek_s;
     add_busy_time(get_time() - (delay_s || is_write ? 0 : READ_AHEAD_S), delay_s + size / bytes_per_s);
+    counters->seek_s += delay_s;
+    trace_request(is_write ? "write" : "read", offset, size, delay_s + size / bytes_per_s);
     head_offset = offset + size;
     *(is_write ? &counters->written_bytes : &counters->read_bytes) += size;
     is_dirty |= is_write;
@@ -59,7 +72,9 @@ static void flush_in_order(void) {
     if (!is_dirty) return;
     is_dirty = false;
     counters->flush_count++;
+    counters->flush_s += flush_s;
     add_busy_time(get_time(), flush_s);
+    trace_request("flush", 0, 0, flush_s);
     sleep_until(idle_time);
 }
 
@@ -116,6 +131,8 @@ static void *move_head(void *unused) {
         counters->seek_count += request->offset != head_offset;
         *(request->is_write ? &counters->written_bytes : &counters->read_bytes) += request->size;
         add_busy_time(start_time, transfer_time - start_time + request->size / bytes_per_s);
+        counters->seek_s += transfer_time - start_time;
+        trace_request(request->is_write ? "write" : "read", request->offset, request->size, idle_time - start_time);
         head_offset = request->offset + request->size;
         pthread_mutex_unlock(&lock);
         sleep_until(idle_time);
@@ -240,6 +257,7 @@ int main(int argument_count, char **arguments) {
     int descriptor = open(arguments[2], O_RDWR | O_CREAT | O_TRUNC, 0600);
     if (descriptor < 0 || ftruncate(descriptor, sizeof *counters)) return perror(arguments[2]), 1;
     counters = mmap(NULL, sizeof *counters, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+    if (getenv("TRACE_FILE") && !(trace_file = fopen(getenv("TRACE_FILE"), "w"))) return perror(getenv("TRACE_FILE")), 1;
     size_t chunk_count = image_size / CHUNK_BYTES + 1, memory_bytes = chunk_count * CHUNK_BYTES;
     chunks = calloc(chunk_count, sizeof *chunks);
     unused_memory = mmap(NULL, memory_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);

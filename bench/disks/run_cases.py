@@ -23,7 +23,7 @@ REQUEST_LIMIT_PATH = Path("/proc/sys/fs/fuse/max_pages_limit")
 PACKAGED_REQUEST_LIMIT = 4096
 # The most that a disk stores, as a multiple of its share of the file: parity, and the shards of drained servers.
 STORED_SIZE_FACTOR = 1.75
-COUNTER_NAMES = ("seek_count", "flush_count", "written_bytes", "read_bytes", "busy_s")
+COUNTER_NAMES = ("seek_count", "flush_count", "written_bytes", "read_bytes", "busy_s", "seek_s", "flush_s")
 MKFS_COMMANDS = {
     "xfs": ["mkfs.xfs", "-q", "-K"],
     "ext4": ["mkfs.ext4", "-q", "-T", "largefile", "-E", "nodiscard,lazy_itable_init=0"],
@@ -49,7 +49,7 @@ def run_command(*arguments: object) -> str:
 
 
 def read_counters(directory: Path) -> list[float]:
-    rows = [struct.unpack("5d", path.read_bytes()) for path in directory.iterdir()]
+    rows = [struct.unpack(f"{len(COUNTER_NAMES)}d", path.read_bytes()) for path in directory.iterdir()]
     return [sum(column) for column in zip(*rows, strict=True)]
 
 
@@ -83,7 +83,11 @@ class Benchmark:
     def start_disk(self, index: int) -> Path:
         image = self.root / f"image-{index}"
         image.touch()
-        process = subprocess.Popen([self.root / "disk_model", self.options.model, self.root / f"counters/{index}", image])
+        environment = dict(os.environ)
+        if self.options.log_directory:
+            environment["TRACE_FILE"] = str(self.options.log_directory / f"disk-{index}.trace")
+        arguments = [self.root / "disk_model", self.options.model, self.root / f"counters/{index}", image]
+        process = subprocess.Popen(arguments, env=environment)
         self.cleanup.callback(process.wait)
         self.cleanup.callback(process.terminate)
         while not image.stat().st_size and process.poll() is None:
@@ -206,7 +210,8 @@ class Benchmark:
         self.root.mkdir(parents=True)
         self.cleanup.callback(subprocess.call, ["rm", "-rf", "--one-file-system", self.root])
         if self.options.log_directory:
-            command = 'cd "$0" && mkdir -p "$1" && find . -xdev -name "*.log" -exec cp --parents {} "$1" ";"'
+            self.options.log_directory.mkdir(parents=True, exist_ok=True)
+            command = 'cd "$0" && find . -xdev -name "*.log" -exec cp --parents {} "$1" ";"'
             self.cleanup.callback(subprocess.call, ["sh", "-c", command, self.cluster, self.options.log_directory.resolve()])
         (self.root / "counters").mkdir()
         self.build_programs()
@@ -236,7 +241,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--targets", type=int, default=1, help="the disks of each server; Ceph has one")
     parser.add_argument("--fill-percent", type=int, default=85, help="of the pool in the case rotation")
     parser.add_argument("--total-size", default="8G", help="of each case's file")
-    parser.add_argument("--log-directory", type=Path, help="gets the nodes' logs")
+    parser.add_argument("--log-directory", type=Path, help="gets the nodes' logs and a trace of each disk")
     options = parser.parse_args()
     if any(case.startswith("drain") for case in options.cases[:-1]):
         parser.error("only the last case may drain")
