@@ -13,6 +13,7 @@ from pathlib import Path
 
 from machine_load import Load
 from machine_report import build_report
+from machine_samples import record_samples
 from machine_settings import (
     METADATA_PORT,
     STORAGE_PORT,
@@ -20,8 +21,11 @@ from machine_settings import (
     run_command,
     wait_until,
 )
+from machine_timeline import print_timeline
 
 MOUNT_START_TIMEOUT_S = 120
+NETWORK_TEST_PORT = 7402
+NETWORK_TEST_DURATION_S = 8
 
 
 def create_credentials(machine: Machine) -> None:
@@ -101,25 +105,34 @@ def is_leader(machine: Machine) -> bool:
     return any(replica["role"] == "leader" and replica["address"] == address for replica in replicas)
 
 
-def measure_usage(machine: Machine) -> dict[str, float]:
-    """Returns the counters of this machine's metadata replica or storage server."""
-    process_id = machine.find_process_id(machine.role)
-    if process_id is None:
-        return {}
-    fields = Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()
-    return {
-        "time": round(time.time(), 1),
-        "cpu_s": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
-        "thread_count": int(fields[17]),
-        "memory_mib": int(fields[21]) * os.sysconf("SC_PAGE_SIZE") >> 20,
-        "descriptor_count": len(os.listdir(f"/proc/{process_id}/fd")),
+def measure_network(machine: Machine) -> None:
+    """Sends plain TCP from all clients to the first `--receiver-count` servers."""
+    arguments = machine.arguments
+    receiver_index = machine.index - arguments.metadata_count
+    if machine.role == "client":
+        part = machine.client_index
+    elif 0 <= receiver_index < arguments.receiver_count:
+        part = arguments.client_count + receiver_index
+    else:
+        return
+    options = {
+        "name": arguments.name,
+        "scenario": "network",
+        "count": arguments.client_count + arguments.receiver_count,
+        "index": part,
+        "receivers": arguments.receiver_count,
+        "port": NETWORK_TEST_PORT,
+        "duration": NETWORK_TEST_DURATION_S,
     }
+    flags = [f"--{name}={value}" for name, value in options.items()]
+    command = build_node_command(machine, "client", "bench", "stripefs:/", *flags)
+    print(run_command(*command, timeout_s=arguments.timeout), end="")
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, fromfile_prefix_chars="@")
     add = parser.add_argument
-    add("action", choices=["credentials", "start", "stop", "load", "is-leader", "usage", "report"])
+    add("action", choices=["credentials", "start", "stop", "load", "is-leader", "sample", "network", "report", "timeline"])
     add("--index", type=int, default=0, help="this machine's index")
     add("--count", type=int, default=1, help="the number of machines")
     add("--role", choices=["metadata", "storage", "client"], help="must agree with the index and the counts")
@@ -144,11 +157,13 @@ def parse_arguments() -> argparse.Namespace:
     add("--baseline-round-count", type=int, default=3, help="checkpoints before the events")
     add("--min-event-duration", type=float, default=0, help="seconds of further checkpoints, as a window for faults")
     add("--probe-interval", type=float, default=2, help="mean seconds between the small calls of a mount")
-    add("--drain", help="an event: drain these servers, as a host list")
+    add("--event-delay", type=float, default=0, help="seconds from the start of a checkpoint until the events start")
+    add("--drain", nargs="+", default=[], help="an event: drain these servers")
     add("--migrated-file-count", type=int, default=0, help="an event: migrate this many files")
     add("--swap", action="store_true", help="an event: migrate and overwrite a file while mounts are paused")
     add("--tier", help="an event: restore a file under its readers; the arguments of `stripefs tier configure`")
     add("--restored-mib", type=int, default=1024)
+    add("--receiver-count", type=int, default=1, help="the first storage machines, which take part in `network`")
     add("--timeout", type=float, default=480, help="seconds for each command and barrier of `load`")
     return parser.parse_args()
 
@@ -159,6 +174,9 @@ def main() -> int:
         report = build_report(arguments.output_directory, arguments.name)
         print(json.dumps(report, indent=1))
         return int(bool(report["failures"]))
+    if arguments.action == "timeline":
+        print_timeline(arguments.output_directory, arguments.name)
+        return 0
     machine = Machine(arguments)
     if arguments.action == "credentials":
         create_credentials(machine)
@@ -173,10 +191,10 @@ def main() -> int:
         stop_nodes(machine)
     elif arguments.action == "is-leader":
         return int(not is_leader(machine))
-    elif arguments.action == "usage":
-        line = json.dumps({"role": machine.role, **measure_usage(machine)})
-        with (machine.output_directory / "usage.jsonl").open("a") as usage_file:
-            print(line, file=usage_file)
+    elif arguments.action == "sample":
+        record_samples(machine)
+    elif arguments.action == "network":
+        measure_network(machine)
     elif machine.role == "client":
         return int(not Load(machine).run_load())
     return 0

@@ -184,7 +184,19 @@ class Load:
         self.write_file(self.directory / "swapped", "new")
         (self.directory / "has-swapped").mkdir()
 
+    def drain_servers(self) -> None:
+        start_time = time.monotonic()
+        self.machine.run_administration("server", "drain", *self.arguments.drain)
+
+        def wait_for_drain(server: str) -> None:
+            self.machine.run_administration("server", "drain", "--wait", server)
+            self.write_record("drained", server=server, duration_s=round(time.monotonic() - start_time, 3))
+
+        with ThreadPoolExecutor(len(self.arguments.drain)) as pool:
+            list(pool.map(wait_for_drain, self.arguments.drain))
+
     def run_event(self, name: str, function: Callable[[], object]) -> None:
+        time.sleep(self.arguments.event_delay)
         start_time = time.monotonic()
         self.run_guarded(name, function)
         self.write_record("event", name=name, duration_s=round(time.monotonic() - start_time, 3))
@@ -197,7 +209,7 @@ class Load:
                 events["swap"] = self.swap_file
             events["fault window"] = partial(time.sleep, arguments.min_event_duration)
             if arguments.drain:
-                events["drain"] = partial(self.machine.run_administration, "server", "drain", "-w", arguments.drain)
+                events["drain"] = self.drain_servers
             if arguments.migrated_file_count:
                 events["migrate"] = partial(self.run_file_command, "migrate", "migrated")
             if arguments.tier:

@@ -10,13 +10,21 @@ STALL_LIMIT_S = 5.0
 SLOW_CALL_KEYS = ("host", "time", "name", "duration_s")
 CHECKPOINT_CALLS = ("write", "read", "open", "fsync")
 
+Record = dict[str, Any]
 
-def build_report(output_directory: Path, name: str) -> dict[str, Any]:
+
+def read_records(output_directory: Path, name: str) -> dict[str, list[Record]]:
+    """Groups the records of the load `name` by their kind."""
     records = defaultdict(list)
     for path in output_directory.rglob(f"{name}.jsonl"):
         for line in path.read_text().splitlines():
             record = json.loads(line)
             records[record["kind"]].append(record)
+    return records
+
+
+def build_report(output_directory: Path, name: str) -> Record:
+    records = read_records(output_directory, name)
     failures = [f"{record['host']}: {record['name']}: {record['error']}" for record in records["failure"]]
     client_count = max((record["client_count"] for record in records["start"]), default=1)
     if len(records["end"]) != client_count:
@@ -37,7 +45,9 @@ def build_report(output_directory: Path, name: str) -> dict[str, Any]:
     rates: dict[bool, list[float]] = {False: [], True: []}
     for (has_events, _), parts in sorted(rounds.items()):
         size = sum(part["write_bytes"] for part in parts)
-        rates[has_events].append(round(size / 2**20 / max(part["write_s"] for part in parts), 1))
+        start_time = min(part["write_start_unix_s"] for part in parts)
+        end_time = max(part["write_start_unix_s"] + part["write_s"] for part in parts)
+        rates[has_events].append(round(size / 2**20 / (end_time - start_time), 1))
     has_both_rates = rates[False] and rates[True]
     slowest_calls = sorted(records["slow_call"], key=lambda record: -record["duration_s"])[:10]
     events = sorted(records["event"], key=lambda record: record["duration_s"])
