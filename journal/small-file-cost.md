@@ -1,7 +1,8 @@
 # The leader's cost of a small file
 
-**Conclusion.** An idle open file takes a sixth of its earlier memory, reads rarely wait for a quorum round, and a cold scan of a tree is about twice as fast.
+**Conclusion.** An idle open file takes a sixth of its earlier memory, and a cold scan of a tree is about twice as fast.
 The rates of creating, reading and deleting small files barely moved. A second Raft entry in flight gained nothing and a read during the `open` did not work, so both are reverted.
+So is a quorum round that confirmed the reads of the next 50 ms, because it depended on a clock.
 A first write still ends the fourth flush in sequence.
 
 All runs had 8 servers and 4 mounts on tmpfs, on 16 CPUs of a virtual machine with a load average of 40 to 200 from builds, without LTO.
@@ -25,17 +26,11 @@ The time follows the count of messages, commands and thread hops, and no functio
 | Change | Its own effect |
 |---|---|
 | An unsealed file that only waits for its seal or sweep has three timestamps instead of a task | With 25,600 files, the leader grew by 6.0 KiB for each instead of 38.2, and its idle CPU time fell to a third. A follower grows by 2.4 to 2.9 KiB, for the store's buffers. With 102,400 files it grew by 3.3 KiB, and a follower by 1.4. One run each. |
-| Reads share a quorum round for 50 ms, for which a new leader waits | A follower's CPU time for each `stat` of mdtest-hard fell from 141–229 µs to 42–68. |
 | `opendir` leases the first page, and a scan leases each page's files at its first miss | Two requests for each directory instead of five |
 | A revocation ends the retention of a closed file | Its seal causes no layout request. Not timed. |
 | The Raft log stores each entry's offset | Removes a scan of the whole log, ten times a second. Not timed. |
 
-The shared round depends on the rate of the leader's boot clock, as write deadlines do. A lease as long as the election timeout would cost a failover nothing,
-but a transfer of leadership or a restarted follower can end a term sooner. Renewals keep their own round.
-An independent tester (a model) switched the sharing alone in a development build. The median `getxattr` took 187 and 155 µs with it, and 695 and 804 µs without.
-Two mounts got no stale name or attribute in 230,000 checked reads, during 30 kills, stops and pauses of the leader and 10 pauses of a mount.
-
-Together, in three alternating runs. "After" also had the two changes that are reverted. mdtest-hard ran with 16 ranks and 1,920 files.
+Together, in three alternating runs. "After" also had the three changes that are reverted. mdtest-hard ran with 16 ranks and 1,920 files.
 
 | Per second | Before | After |
 |---|--:|--:|
@@ -51,6 +46,18 @@ With 25,600 open files, the slowest call after a kill of the leader took 3.7 s, 
 and 0.4.0 has it too.
 
 ## Reverted
+
+**One quorum round for the reads of 50 ms**, for which a new leader waited (739f8359). It depended on the leader's boot clock. With a frozen clock, as in a
+paused virtual machine, a deposed leader gave stale reads for up to 48 ms. Kills, stops and pauses of processes had not shown that: two mounts got no stale name or
+attribute in 230,000 checked reads during 40 of them. The first response was to add the assumption to the guarantees, which fixed nothing. Each read again waits for a round that starts after its arrival, and concurrent reads share that round.
+`a_deposed_leader_with_a_frozen_clock_answers_no_read` fails with the 50 ms.
+
+| Cost of the revert, as measured when the sharing was added | With the 50 ms | Without |
+|---|--:|--:|
+| A follower's CPU time for each `stat` of mdtest-hard | 42–68 µs | 141–229 µs |
+| Median uncached `getxattr`, by an independent tester (a model) in a development build | 187, 155 µs | 695, 804 µs |
+
+Reads under a lease need no round, and neither does a request for a lease on unchanged files. Each failover is up to 50 ms shorter.
 
 **Two entries in flight** (the commit "Replicate one Raft entry while the previous one is applied"). The guess was that a create waits for the entry before it.
 mdtest-hard wrote 513, 581 and 582 files a second, against 600, 522 and 525 with one, at the same CPU time. Requests to a follower remained sequential.

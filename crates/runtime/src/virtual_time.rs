@@ -1,7 +1,7 @@
 //! An environment for tests on tokio's paused clock. The simulator has its own, with a clock for each node.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
@@ -14,6 +14,7 @@ use crate::Environment;
 pub struct VirtualEnvironment {
     start: Instant,
     skipped_seconds: AtomicU64,
+    frozen_boot_time: OnceLock<BootTime>,
     wall_offset_seconds: AtomicU64,
     random_state: AtomicU64,
     blocking_delay_milliseconds: AtomicU64,
@@ -24,6 +25,7 @@ impl VirtualEnvironment {
         Arc::new(Self {
             start: Instant::now(),
             skipped_seconds: 0.into(),
+            frozen_boot_time: OnceLock::new(),
             wall_offset_seconds: 0.into(),
             random_state: 1.into(),
             blocking_delay_milliseconds: 0.into(),
@@ -44,11 +46,17 @@ impl VirtualEnvironment {
     pub fn skip_boot_time(&self, seconds: u64) {
         self.skipped_seconds.fetch_add(seconds, Relaxed);
     }
+
+    /// Stops the boot clock permanently. A virtual machine's clock can omit the duration of a pause.
+    pub fn freeze_boot_time(&self) {
+        _ = self.frozen_boot_time.set(self.get_boot_time());
+    }
 }
 
 impl Environment for VirtualEnvironment {
     fn get_boot_time(&self) -> BootTime {
-        BootTime(1) + self.start.elapsed() + Duration::from_secs(self.skipped_seconds.load(Relaxed))
+        let skipped = Duration::from_secs(self.skipped_seconds.load(Relaxed));
+        self.frozen_boot_time.get().copied().unwrap_or_else(|| BootTime(1) + self.start.elapsed() + skipped)
     }
 
     fn get_wall_time(&self) -> Timestamp {

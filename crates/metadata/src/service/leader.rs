@@ -17,7 +17,6 @@ use stripefs_layout::{
 };
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{Create, MetadataError, NewFile, SetStriping};
-use stripefs_protocol::timing::shorten_by_rate_error;
 use stripefs_rpc::Transport;
 use stripefs_runtime::Runtime;
 
@@ -40,8 +39,6 @@ use crate::session::{JobTable, LockWaiters, ReportTable, SessionTable};
 use crate::state::tables::{OPEN_FILES, RETAINED_FILES, SESSIONS};
 use crate::state::{Change, Command, Reply, check_schema};
 
-/// A new leader serves nothing for this long, so a confirmation of the term covers the reads of as long after its start.
-const CONFIRMATION_LIFETIME: Duration = Duration::from_millis(50);
 const LAZY_CONFIRMATION_MILLISECONDS: u64 = 25;
 /// What a client's change counts as, whatever its size.
 const PROPOSAL_COST: u64 = 1 << 20;
@@ -53,8 +50,6 @@ pub(super) struct Leader {
     pub store: Arc<dyn ReplicatedStore>,
     pub transport: Arc<dyn Transport>,
     pub term: u64,
-    /// No later leader serves a request before this time.
-    confirmation_end: Mutex<BootTime>,
     pub clock: ClusterClock,
     pub start_time: BootTime,
     pub server_versions: ServerVersions,
@@ -165,7 +160,7 @@ pub(crate) fn generate_key(runtime: &Runtime) -> CapabilityKey {
 impl Leader {
     pub async fn start(replica: &Replica, term: u64) -> Result<Arc<Self>> {
         let Replica { runtime, transport, store, options, .. } = replica;
-        let (view, election_time) = (store.get_view(), runtime.get_boot_time());
+        let view = store.get_view();
         // The view has all commands of earlier terms, so only a new cluster has no version. Data of the releases before the
         // previous one rises to its version, since their nodes cannot connect.
         let version = match runtime.run_blocking(move || check_schema(&*view)).await? {
@@ -176,8 +171,6 @@ impl Leader {
         let change = Change::BeginTerm { root: options.root_directory, new_key: generate_key(runtime) };
         let key: CapabilityKey =
             commit_command(&**store, version, Command { term, time: clock.get_time(), change }).await?;
-
-        runtime.sleep(election_time + CONFIRMATION_LIFETIME - runtime.get_boot_time()).await;
 
         // No command of an earlier term applies from here on, so this view has every inherited session.
         let view = store.get_view();
@@ -232,7 +225,6 @@ impl Leader {
             runtime,
             store,
             term,
-            confirmation_end: Mutex::default(),
             clock,
             capability_key: key,
             controller,
@@ -337,21 +329,6 @@ impl Leader {
         Ok(())
     }
 
-    /// Fails if a later leader may have served a request before this call. It needs no quorum round after a recent one.
-    pub async fn confirm_read(&self) -> Result<()> {
-        let start_time = self.runtime.get_boot_time();
-        if start_time < *self.confirmation_end.lock() {
-            return Ok(());
-        }
-        self.confirm_term().await?;
-        // A successor of version 4 would not wait.
-        if self.controller.get_cluster_version().is_current() {
-            let mut end = self.confirmation_end.lock();
-            *end = (start_time + shorten_by_rate_error(CONFIRMATION_LIFETIME)).max(*end);
-        }
-        Ok(())
-    }
-
     /// Like `confirm_term`, for a request that is about to be held anyway. All that arrive within one interval
     /// share a round, which bounds the rounds that idle clients cause.
     pub async fn confirm_term_lazily(&self) -> Result<()> {
@@ -381,10 +358,10 @@ impl Leader {
     }
 
     /// Runs `read` to its end beside a confirmation of the term, without which its result is discarded. The result
-    /// is linearizable: no later leader had served a request before the call, and this one answers a change only after
+    /// is linearizable: no later leader had been elected before the call, and this one answers a change only after
     /// it has applied it.
     pub async fn run_with_confirmation<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
-        let (confirmation, result) = futures::future::join(self.confirm_read(), read).await;
+        let (confirmation, result) = futures::future::join(self.confirm_term(), read).await;
         confirmation.and(result)
     }
 

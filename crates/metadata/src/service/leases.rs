@@ -210,7 +210,7 @@ impl Leader {
         };
         // A later leader may have committed a change that this one has proposed, or a restripe's swap.
         if !is_current {
-            self.confirm_read().await?;
+            self.confirm_term().await?;
         }
         match queried_file.filter(|_| directory.is_none()) {
             Some(file) => self.fall_back_to_replaced_file(file, result, |file| Some(file.into_reply())),

@@ -67,17 +67,11 @@ async fn only_the_current_leader_answers_reads() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn reads_share_a_confirmation_that_ends_before_a_successor_serves() {
+async fn a_deposed_leader_with_a_frozen_clock_answers_no_read() {
     let fixture = Fixture::start();
     let file = fixture.create_file(ROOT, "file").await;
-    let latency = std::time::Duration::from_millis(1);
-    fixture.cluster.set_commit_latency(latency);
-    let start_time = tokio::time::Instant::now();
-    for _ in 0..10 {
-        fixture.get_attributes(file).await.unwrap();
-    }
-    assert!(start_time.elapsed() < 5 * latency, "{:?}", start_time.elapsed());
-
+    fixture.get_attributes(file).await.unwrap();
+    fixture.environment.freeze_boot_time();
     fixture.cluster.set_leader(Some(1), LeaderChange { keep_stale_leader: true, ..Default::default() });
     fixture.unlink_file(ROOT, "file").await;
     let result = fixture.call_replica(0, Role::Client, GetAttributes { file }).await;
