@@ -414,12 +414,21 @@ impl Client {
         .await
     }
 
-    /// Returns the figures of `statfs(2)`.
+    /// Returns the size and the free space of all pools.
     pub async fn get_capacity(&self) -> Result<Capacity> {
         self.trace_file_call("get_capacity", FileId::ROOT, async {
             self.context.call_metadata(GetCapacity).await
         })
         .await
+    }
+
+    /// Returns the figures of `statfs(2)`: those of the pool to which `file`, or a directory's default striping, is
+    /// limited. Without one, and before the finalization of version 5, they are those of all pools.
+    pub async fn get_file_capacity(&self, file: FileId) -> Result<Capacity> {
+        if !self.context.get_cluster_version().is_current() {
+            return self.get_capacity().await;
+        }
+        self.trace_file_call("get_capacity", file, self.context.call_metadata(GetFileCapacity { file })).await
     }
 
     /// Returns the quotas of the trees that contain `file` or start there, of `user`, and of that user's groups.

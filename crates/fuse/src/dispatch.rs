@@ -367,8 +367,10 @@ impl Filesystem for Dispatcher {
         reply.ok();
     }
 
-    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
-        run!(self, request, reply, |file_system, _| file_system.client.get_capacity().await.map_err(to_errno));
+    fn statfs(&self, request: &Request, node: INodeNo, reply: ReplyStatfs) {
+        run!(self, request, reply, |file_system, _| {
+            file_system.client.get_file_capacity(to_file_id(node)).await.map_err(to_errno)
+        });
     }
 
     fn setxattr(

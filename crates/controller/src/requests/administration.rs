@@ -24,11 +24,14 @@ const MAX_REQUESTED_MIGRATION_COUNT: usize = 100_000;
 const MIGRATION_WAIT: Duration = Duration::from_secs(1);
 
 impl Controller {
-    /// Leaves `file_count` zero. The trash counts as free.
-    pub fn get_capacity(&self) -> Result<Capacity, MetadataError> {
+    /// Sums the pools that a file of `requested_pool` may use. Leaves `file_count` zero. The trash counts as free.
+    pub fn get_capacity(&self, requested_pool: &Option<String>) -> Result<Capacity, MetadataError> {
         let cluster = self.cluster.read();
         let mut capacity = Capacity::default();
-        for (name, pool @ Pool { space, coding, .. }) in &cluster.pools {
+        let requested_pool = cluster.resolve_pool(requested_pool);
+        let pools =
+            cluster.pools.iter().filter(|(name, _)| requested_pool.is_none() || *name == requested_pool);
+        for (name, pool @ Pool { space, coding, .. }) in pools {
             let (trash_bytes, headroom_bytes) = (cluster.get_trash_bytes(name), space.headroom_bytes);
             let available_bytes = coding
                 .convert_free_bytes(space.get_available_bytes())

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use stripefs_consensus::View;
+use stripefs_controller_state::record::tables::FILES;
 use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::archive::FileDescription;
@@ -91,6 +92,14 @@ pub(crate) fn get_directory_striping(view: &dyn View, file: FileId) -> Result<Op
         })),
         _ => Err(FileError::InvalidArgument.into()),
     }
+}
+
+/// Returns the pool of a regular file, or of a directory's new files. A file that no longer exists has none.
+pub(crate) fn find_pool(view: &dyn View, file: FileId) -> Result<Option<String>> {
+    Ok(match FILES.get_row(view, &file)? {
+        Some(record) => record.get_placement().pool,
+        None => INODES.get_row(view, &file)?.and_then(|inode| inode.get_default_striping()?.placement.pool),
+    })
 }
 
 pub(crate) fn list_ancestors(view: &dyn View, request: &ListAncestors) -> Result<Vec<(FileId, Name)>> {

@@ -72,7 +72,10 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | Namespace::GetExtendedAttribute(GetExtendedAttribute { user, .. })
             | Namespace::ListExtendedAttributes(ListExtendedAttributes { user, .. })
             | Namespace::SetExtendedAttribute(SetExtendedAttribute { user, .. }) => Some(user),
-            Namespace::GetAttributes(_) | Namespace::ReadLink(_) | Namespace::GetCapacity(_) => None,
+            Namespace::GetAttributes(_)
+            | Namespace::ReadLink(_)
+            | Namespace::GetCapacity(_)
+            | Namespace::GetFileCapacity(_) => None,
         },
         MetadataRequest::Lease(LeaseRequest::LeaseFiles(LeaseFiles { query, .. })) => match query {
             LeaseQuery::Lookup(Lookup { user, .. })

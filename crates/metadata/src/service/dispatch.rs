@@ -189,10 +189,7 @@ impl Leader {
                 self.answer_query(request, namespace::list_extended_attributes).await?
             }
             Request::ListTrash(request) => {
-                let read = move |view: &dyn View| {
-                    namespace::trash::list_trash(view, &request).map(encode_response::<ListTrash>)
-                };
-                self.run_with_confirmation(self.read_applied_state(read)).await?
+                encode_response::<ListTrash>(Box::pin(self.list_trash(request)).await?)
             }
             Request::Undelete(request) => {
                 encode_response::<Undelete>(Box::pin(self.undelete_files(request)).await?)
@@ -203,7 +200,20 @@ impl Leader {
             Request::GetQuotas(request) => encode_response::<GetQuotas>(self.get_quotas(request).await?),
             Request::GetCapacity(_) => {
                 let file_count = self.read_state(|view| Ok(get_counters(view)?.file_count)).await?;
-                encode_response::<GetCapacity>(Capacity { file_count, ..self.controller.get_capacity()? })
+                encode_response::<GetCapacity>(Capacity {
+                    file_count,
+                    ..self.controller.get_capacity(&None)?
+                })
+            }
+            Request::GetFileCapacity(GetFileCapacity { file }) => {
+                let read = move |view: &dyn View| {
+                    Ok((get_counters(view)?.file_count, namespace::find_pool(view, file)?))
+                };
+                let (file_count, pool) = self.read_state(read).await?;
+                encode_response::<GetFileCapacity>(Capacity {
+                    file_count,
+                    ..self.controller.get_capacity(&pool)?
+                })
             }
             Request::Create(request) => encode_response::<Create>(self.create_file(request, |_| ()).await?),
             Request::Open(request) => encode_response::<Open>(self.open_file(request).await?),

@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use stripefs_consensus::{StoreError, View};
 use stripefs_controller::Controller;
 use stripefs_controller_state::record::tables::{DAMAGED_FILES, FAILED_RESTORES, FILES};
 use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{DiscardTrash, MetadataError, Undelete};
+use stripefs_protocol::metadata::{DiscardTrash, ListTrash, MetadataError, TrashPage, Undelete};
 
 use super::Leader;
 use crate::failure::Result;
 use crate::namespace::trash::{
-    Account, Resource, TrashedOrphan, find_removal_time, get_clock, list_accounts, select_evictions,
+    Account, Resource, TrashedOrphan, find_removal_time, get_clock, list_accounts, list_trash,
+    select_evictions,
 };
 use crate::state::Change;
 use crate::state::tables::{ORPHANS, TRASH, get_counters};
@@ -229,6 +231,19 @@ impl Leader {
                 while self.retry_until_success("trash eviction", || self.evict_next_files(&cursors)).await {}
             }
         }
+    }
+
+    /// The record of a file that was written just before its removal has no size yet, so its objects are asked.
+    pub async fn list_trash(&self, request: ListTrash) -> Result<TrashPage> {
+        let read = self.read_applied_state(move |view| list_trash(view, &request));
+        let (mut page, unsealed_indexes) = self.run_with_confirmation(read).await?;
+        let queries =
+            unsealed_indexes.iter().map(|&index| self.controller.query_file_totals(page.entries[index].file));
+        for (&index, totals) in unsealed_indexes.iter().zip(join_all(queries).await) {
+            let entry = &mut page.entries[index];
+            entry.size = totals.map_or(entry.size, |totals| totals.size);
+        }
+        Ok(page)
     }
 
     pub async fn discard_trash(&self, request: DiscardTrash) -> Result<()> {

@@ -47,6 +47,7 @@ define_requests! {
         Undelete => (),
         DiscardTrash => (),
         FindFilesExtended => Vec<FoundEntry>,
+        GetFileCapacity => Capacity,
     }
 }
 
@@ -404,6 +405,12 @@ pub struct SetExtendedAttribute {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetCapacity;
+
+/// Like [`GetCapacity`], for the pool of a regular file or of a directory's default striping, if that names one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetFileCapacity {
+    pub file: FileId,
+}
 
 /// Space for the data of large writes, at each pool's default code.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -32,7 +32,7 @@ pub struct TrashEntry {
     pub file: FileId,
     pub kind: FileKind,
     pub uid: u32,
-    /// A lower bound until the file is sealed.
+    /// A lower bound if the file is unsealed and its objects do not answer.
     pub size: u64,
     pub removal_time: Timestamp,
     /// The directory has another file with this name.

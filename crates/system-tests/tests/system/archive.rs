@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use stripefs_archive::TierFaults;
 use stripefs_client::*;
+use stripefs_engine::Store;
 use stripefs_layout::{MigrationId, ServerId};
 use stripefs_protocol::metadata::{
     ArchiveAction, CancelMigration, GetMigrations, MetadataRequest, MigrationPhase, PauseMigrations,
@@ -304,6 +305,33 @@ async fn a_dirty_copy_and_its_file_are_deleted_promptly_unless_the_tier_fails() 
             wait_until("the file is deleted", async || !file_exists().await).await;
         }
         assert!(!file_exists().await && fixture.list_objects().is_empty(), "{restarts_in_outage}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unlink_alone_deletes_the_replicas_the_copy_and_the_record_after_the_retention() {
+    for retention_seconds in [0, 60] {
+        let trash_retention = Some(Duration::from_secs(retention_seconds));
+        let options = stripefs_metadata::MetadataOptions { trash_retention, ..Default::default() };
+        let fixture = Fixture::create_file(Cluster::start_with(options, |_, _| {}).await).await;
+        let (cluster, file) = (&fixture.cluster, fixture.file.get_id());
+        let list_remains = || {
+            let summary = stripefs_controller_state::get_file_summary(&*cluster.consensus.get_view(), file);
+            let has_replicas = cluster.disks.iter().any(|disk| disk.get_usage().replica_count > 0);
+            [has_replicas, !fixture.list_objects().is_empty(), summary.unwrap().is_some()]
+        };
+        let case = format!("retention_seconds={retention_seconds}");
+        fixture.run_action(ArchiveAction::Archive).await.unwrap();
+        fixture.client.unlink_file(ROOT, FileId::ROOT, b"file").await.unwrap();
+        sleep_seconds(retention_seconds + 20).await;
+        assert_eq!(list_remains(), [true; 3], "the file is open: {case}");
+        fixture.file.close().await.unwrap();
+        if retention_seconds > 0 {
+            sleep_seconds(retention_seconds).await;
+            assert_eq!(list_remains(), [true; 3], "the retention has not passed: {case}");
+        }
+        sleep_seconds(20).await;
+        assert_eq!(list_remains(), [false; 3], "{case}");
     }
 }
 

@@ -249,6 +249,23 @@ async fn a_file_expires_after_the_retention_whatever_the_wall_clock_does() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_listing_has_the_size_of_a_file_that_was_written_just_before_its_removal() {
+    let cluster = Cluster::start().await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    let open_file = client.open_path(ALICE, "/shared/open", &OpenOptions::for_creating(0o644)).await.unwrap();
+    open_file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    write_file(&client, ALICE, "/shared/closed", 1, 3).await;
+    for name in ["open", "closed"] {
+        client.unlink_file(ALICE, shared, name.as_bytes()).await.unwrap();
+    }
+    for _ in 0..10 {
+        let entries = list_entries(&client, ALICE, shared).await;
+        assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.size)), [UNIT, 3 * UNIT]);
+        sleep_seconds(1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_outage_of_all_servers_under_a_new_leader_evicts_nothing() {
     let cluster = Cluster::start().await;
     let (client, shared) = create_shared_directory(&cluster).await;

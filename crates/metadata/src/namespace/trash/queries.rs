@@ -20,10 +20,11 @@ const MAX_REPLY_BYTES: usize = 60_000;
 /// Bounds the encoding of an entry without its name.
 const ENTRY_OVERHEAD_BYTES: usize = 48;
 
+/// Also returns the indexes of the entries whose size is only a lower bound.
 pub(crate) fn list_trash(
     view: &dyn View,
     ListTrash { user, directory, query }: &ListTrash,
-) -> Result<TrashPage> {
+) -> Result<(TrashPage, Vec<usize>)> {
     let directory = match query.removed_directory {
         None => get_searchable_directory(view, user, *directory)?,
         Some(file) => {
@@ -42,7 +43,7 @@ pub(crate) fn list_trash(
     let limit = if query.name_checksum.is_some() { MAX_FILTERED_COUNT } else { MAX_VISITED_COUNT };
     let rows = TRASH_INDEX.scan_rows(view, &key, query.after.map(|file| (key, file)).as_ref(), limit)?;
     let mut page = TrashPage { entries: Vec::new(), next: rows.get(limit - 1).map(|&((_, file), _)| file) };
-    let mut reply_bytes = 0;
+    let (mut reply_bytes, mut unsealed_indexes) = (0, Vec::new());
     for ((_, file), checksum) in rows {
         if query.name_checksum.is_some_and(|expected| expected != checksum) {
             continue;
@@ -53,11 +54,14 @@ pub(crate) fn list_trash(
             continue;
         }
         reply_bytes += record.name.0.len() + ENTRY_OVERHEAD_BYTES;
+        let summary = get_file_summary(view, file)?;
+        unsealed_indexes
+            .extend(summary.as_ref().filter(|summary| !summary.is_exact).map(|_| page.entries.len()));
         page.entries.push(TrashEntry {
             file,
             kind: inode.get_kind(),
             uid: inode.uid,
-            size: get_file_summary(view, file)?.map_or(0, |summary| summary.size),
+            size: summary.map_or(0, |summary| summary.size),
             removal_time: record.removal_time,
             is_name_in_use: find_entry(view, directory.file, &record.name)?.is_some(),
             name: record.name,
@@ -67,5 +71,5 @@ pub(crate) fn list_trash(
             break;
         }
     }
-    Ok(page)
+    Ok((page, unsealed_indexes))
 }
