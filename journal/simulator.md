@@ -78,3 +78,8 @@ it ended a corruption fault when it injected it. That fault now lasts until the 
 | b0a1768 | About 180. 163 were one defect of `ok-to-stop`. |
 | 8b3f2bb | 2: a `stat` with an outdated change time, and the durability check, which took a replacement server for its predecessor |
 | 1a8b893 | None |
+
+## Many concurrent writes
+
+One seed in about 300 spent minutes in the check of linearizability, after an outage of 80 s. The search tried every order of the running mutations. It now gives
+all values that no later read returns one name, and applies their writes wherever that changes nothing. Each remaining state is still a real order, so no wrong history passes.

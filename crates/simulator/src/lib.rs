@@ -50,6 +50,9 @@ use stripefs_protocol::defect::INJECTED_DEFECT;
 use crate::platform::{Executor, create_trace_subscriber};
 use crate::report::Recorder;
 
+/// The scenario is one future, whose frames exceed the default of 2 MiB in a release build.
+const STACK_BYTES: usize = 16 << 20;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     /// Prints every call, message and fault to standard output.
@@ -114,6 +117,7 @@ pub fn run_seeds(
                     // The thread's name puts the seed into the message of a panic.
                     let thread = std::thread::Builder::new()
                         .name(format!("seed {seed}"))
+                        .stack_size(STACK_BYTES)
                         .spawn(move || run_seed_until_cancelled(seed, options, &cancellation));
                     let report =
                         thread.expect("cannot start a thread").join().expect("run_seed catches panics");

@@ -2,11 +2,12 @@
 //!
 //! The search follows the history in time order. It keeps every reachable pair of the unit's content and
 //! the set of running calls that have taken effect, and extends that set only when a call returns.
+//! An outage makes dozens of writes concurrent, so it does not distinguish the orders of those that no later read returns.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::size::{get_produced_size, list_size_causes};
 use crate::history::{CELLS_PER_UNIT, Cell, Event, Operation};
@@ -14,6 +15,9 @@ use crate::platform::Time;
 
 /// Cells after the end of the file are zero.
 type Content = [Cell; CELLS_PER_UNIT];
+
+/// Replaces each value other than zero that no running or later read returns.
+const UNOBSERVED: Cell = Cell::MAX;
 
 /// The part of one call that lies in one stripe unit.
 struct Piece<'a> {
@@ -32,6 +36,11 @@ impl Piece<'_> {
     fn apply_to(&self, content: &Content) -> Content {
         let get_cell = |index: usize| self.cells[index].filter(|_| !self.is_overflow || content[index] == 0);
         std::array::from_fn(|index| get_cell(index).unwrap_or(content[index]))
+    }
+
+    /// Such a mutation cannot help any read to match.
+    fn is_unobserved(&self) -> bool {
+        self.cells.iter().flatten().all(|&cell| cell == UNOBSERVED)
     }
 
     /// A failed append has pieces only if a read has seen one of them, and must then have applied all.
@@ -175,9 +184,16 @@ fn check_unit(pieces: &[Piece]) -> Result<(), String> {
         .filter(|(time, ..)| *time < Time::MAX)
         .collect();
     boundaries.sort_unstable();
+    let mut last_read_ends = FxHashMap::<Cell, Time>::default();
+    for read in pieces.iter().filter(|piece| piece.is_read()) {
+        for &cell in read.cells.iter().flatten() {
+            let end = last_read_ends.entry(cell).or_default();
+            *end = read.interval.end.max(*end);
+        }
+    }
     let mut running: Vec<(u128, &Piece)> = Vec::new();
     let mut states = FxHashSet::from_iter([State::default()]);
-    for (_, is_end, index) in boundaries {
+    for (time, is_end, index) in boundaries {
         let piece = &pieces[index];
         if !is_end {
             let used_slots: u128 = running.iter().map(|(slot, _)| slot).sum();
@@ -191,7 +207,16 @@ fn check_unit(pieces: &[Piece]) -> Result<(), String> {
             .iter()
             .position(|(_, other)| std::ptr::eq(*other, piece))
             .ok_or_else(|| format!("{:?} returned a hole before the file was that long", piece.event))?;
-        let next_states = finish_call(&states, &running, running[position]);
+        let reduce_cell = |cell: Cell| {
+            let is_observed = cell == 0 || last_read_ends.get(&cell).is_some_and(|&end| end >= time);
+            if is_observed { cell } else { UNOBSERVED }
+        };
+        let reduced_running = Vec::from_iter(running.iter().map(|&(slot, piece)| {
+            let cells = piece.cells.map(|cell| cell.map(reduce_cell));
+            (slot, Piece { interval: piece.interval.clone(), cells, ..*piece })
+        }));
+        let reduced_states = states.iter().map(|(content, applied)| (content.map(reduce_cell), *applied));
+        let next_states = finish_call(reduced_states.collect(), &reduced_running, position);
         if next_states.is_empty() {
             let contents: FxHashSet<_> = states.iter().map(|state| state.0).collect();
             return Err(format!("{:?} matches none of the possible contents {contents:?}", piece.event));
@@ -202,19 +227,20 @@ fn check_unit(pieces: &[Piece]) -> Result<(), String> {
     Ok(())
 }
 
-/// Returns the states in which `piece` has taken effect, after any sequence of other running calls.
-fn finish_call(
-    states: &FxHashSet<State>,
-    running: &[(u128, &Piece)],
-    (slot, piece): (u128, &Piece),
-) -> FxHashSet<State> {
+/// Returns the states in which the call at `position` has taken effect, after any sequence of other running calls.
+fn finish_call(mut stack: Vec<State>, running: &[(u128, Piece)], position: usize) -> FxHashSet<State> {
     let (mut finished, mut visited) = (FxHashSet::default(), FxHashSet::default());
-    let mut stack: Vec<State> = states.iter().copied().collect();
+    let (slot, piece) = &running[position];
+    let collect_slots = |predicate: &dyn Fn(&Piece) -> bool| -> u128 {
+        running.iter().filter(|(_, other)| predicate(other)).map(|(slot, _)| slot).sum()
+    };
+    let omitted_slots = collect_slots(&|other| other.is_unobserved() && !other.is_required());
     while let Some((content, mut applied)) = stack.pop() {
-        // A matching read changes nothing, so applying it at once loses no order.
-        let matching_reads =
-            running.iter().filter(|(_, other)| other.is_read() && other.apply_to(&content) == content);
-        applied |= matching_reads.map(|(slot, _)| slot).sum::<u128>();
+        // These calls are of no use later. Applying them at once, where they change nothing, loses no order.
+        applied |= omitted_slots
+            | collect_slots(&|other| {
+                (other.is_read() || other.is_unobserved()) && other.apply_to(&content) == content
+            });
         if !visited.insert((content, applied)) {
             continue;
         }
@@ -222,8 +248,16 @@ fn finish_call(
             finished.insert((content, applied & !slot));
         }
         if applied & slot == 0 {
-            let mutations = running.iter().filter(|(slot, other)| applied & slot == 0 && !other.is_read());
-            stack.extend(mutations.map(|(slot, other)| (other.apply_to(&content), applied | slot)));
+            for (slot, mutation) in
+                running.iter().filter(|(slot, other)| applied & slot == 0 && !other.is_read())
+            {
+                let next = mutation.apply_to(&content);
+                // The same holds for those that this mutation would overwrite.
+                let overwritten_slots = collect_slots(&|other| {
+                    other.is_unobserved() && mutation.apply_to(&other.apply_to(&content)) == next
+                });
+                stack.push((next, applied | slot | overwritten_slots));
+            }
         }
     }
     finished

@@ -161,3 +161,16 @@ fn an_unacknowledged_write_that_was_read_must_not_vanish() {
     ];
     assert!(check_history(&events[..3]).is_ok() && check_history(&events).is_err());
 }
+
+#[test]
+fn forty_concurrent_writes_are_checked() {
+    let mut events = Vec::from_iter((0..40).map(|index| {
+        let first_cell = 10 * (index as Cell + 1);
+        create_write(0..100 + index as u64, index % 4, first_cell..first_cell + 4)
+    }));
+    events.push(create_read(200..201, 0..7, &[10, 11, 12, 13, 23, 33, 43]));
+    check_history(&events).unwrap();
+    // The writes of 10 and 20 would each have to follow the other.
+    events[40] = create_read(200..201, 0..7, &[10, 20, 12, 13, 23, 33, 43]);
+    assert!(is_not_linearizable(&events));
+}
