@@ -61,8 +61,18 @@ a file only once it sees a writer. Until then only `stat` detects the future tim
 The leader now announces a step back as it does a step forward, and grants for writes wait for that too. `a_chmod_just_after_a_large_step_replaces_the_change_time`
 and `a_new_clients_write_just_after_a_large_step_replaces_the_times` failed without the announcement.
 
-By the source, a writer that already has a grant can still learn of the step before another client does. That client's `stat` then shows the old times until
-its renewal arrives or the leader has reset the file. The leader starts both at the step.
+A writer that already had a grant could still learn of the step before another client did. That client's `stat` then showed the old times until
+its renewal arrived or the leader had reset the file. Two tests reproduced that, after two wrong attempts: a client without a session uses its own wall clock, and so knew of the step.
+
+| Option | Result |
+|---|---|
+| The writer keeps the old clock until the file's next generation | Not built. The leader would have to fence every open file, and a writer that fetches its layout before it learns of the step would keep the wrong year. |
+| The writer resets each file before its next write | Not built. Writes would need the leader and all objects. |
+| **An estimate expires after 1.5 s, and writes wait 2 s after a step back** | Chosen. With an expired estimate or none, a `stat` of an unsealed file asks the leader whether its time is in the future. The leader's wait for silent clients rose from 1 to 2 s. |
+
+Without the writer's wait, `a_mount_that_learns_late_of_a_step_back_sees_a_write` and `a_mount_that_misses_a_step_back_sees_a_write` fail. Without the expiry, the second does.
+`a_mount_that_misses_a_step_back_sees_a_new_writers_write` still failed: an open of an unsealed file grants writes at once, and did not wait for the announcement. It now does.
+The estimate's age counts from the reply's arrival, since the leader holds a renewal for 1 s. So the order is exact only for replies that take under 0.5 s.
 
 ## Cost
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_layout::{BootTime, Timestamp};
-use stripefs_protocol::timing::SILENCE_TIMEOUT;
+use stripefs_protocol::timing::{CLOCK_ESTIMATE_LIFETIME, CLOCK_STEP_DURATION, SILENCE_TIMEOUT};
 use stripefs_runtime::Runtime;
 use tokio::sync::SetOnce;
 
@@ -31,6 +31,8 @@ struct Estimate {
     /// Each gives a later time than its successors.
     samples: VecDeque<Sample>,
     last_write_time: Timestamp,
+    /// Until then, another client may rely on an estimate from before the last step back.
+    step_end: BootTime,
 }
 
 impl Estimate {
@@ -64,7 +66,12 @@ impl WriteClock {
 
     /// The leader has read `time` between the local `send_time` and `receive_time`.
     pub(crate) fn record_sample(&self, time: Timestamp, send_time: BootTime, receive_time: BootTime) {
-        let (samples, max_time) = (&mut self.estimate.lock().samples, time + (receive_time - send_time));
+        let Estimate { samples, step_end, .. } = &mut *self.estimate.lock();
+        let max_time = time + (receive_time - send_time);
+        if samples.front().is_some_and(|sample| sample.extrapolate_time(receive_time).is_in_future(max_time))
+        {
+            *step_end = receive_time + CLOCK_STEP_DURATION;
+        }
         samples.retain(|sample| {
             let old_time = sample.extrapolate_time(receive_time);
             receive_time - sample.receive_time < MAX_SAMPLE_AGE && time < old_time && old_time <= max_time
@@ -77,15 +84,33 @@ impl WriteClock {
         self.estimate.lock().get_time(runtime)
     }
 
+    /// Returns whether `time` is in the future, or the estimate is too old to exclude a step back.
+    pub(crate) fn may_be_in_future(&self, runtime: &Runtime, time: Timestamp) -> bool {
+        let (estimate, now) = (self.estimate.lock(), runtime.get_boot_time());
+        estimate.samples.back().is_none_or(|sample| now - sample.receive_time > CLOCK_ESTIMATE_LIFETIME)
+            || time.is_in_future(estimate.get_time(runtime))
+    }
+
     /// Returns the time for a write. It increases strictly, unless the cluster clock has stepped back. Without a
     /// sample, it is later than the file's `change_time`.
-    pub(crate) fn assign_write_time(&self, runtime: &Runtime, change_time: Timestamp) -> Timestamp {
+    ///
+    /// Just after a step back, it fails with the duration to wait. Another client's `stat` might not yet detect the
+    /// future time that hides the write.
+    pub(crate) fn assign_write_time(
+        &self,
+        runtime: &Runtime,
+        change_time: Timestamp,
+    ) -> Result<Timestamp, Duration> {
         let mut estimate = self.estimate.lock();
+        let delay = estimate.step_end - runtime.get_boot_time();
+        if !delay.is_zero() {
+            return Err(delay);
+        }
         let (now, last_time) = (estimate.get_time(runtime), estimate.last_write_time);
         let now = if estimate.samples.is_empty() { now.advance_past(change_time) } else { now };
         estimate.last_write_time =
             if last_time.is_in_future(now) { now } else { now.advance_past(last_time) };
-        estimate.last_write_time
+        Ok(estimate.last_write_time)
     }
 }
 
@@ -125,8 +150,10 @@ mod tests {
         let (clock, runtime) = (WriteClock::default(), Runtime::new(VirtualEnvironment::new()));
         renew_clock(&clock, &runtime, 100_000).await;
         let assign_time = || clock.assign_write_time(&runtime, create_time(100_000));
-        assert!(assign_time() < assign_time());
+        assert!(assign_time().unwrap() < assign_time().unwrap());
         renew_clock(&clock, &runtime, 50_000).await;
-        assert_eq!(assign_time(), create_time(50_000));
+        assert_eq!(assign_time(), Err(CLOCK_STEP_DURATION));
+        runtime.sleep(CLOCK_STEP_DURATION).await;
+        assert_eq!(assign_time(), Ok(create_time(50_000) + CLOCK_STEP_DURATION));
     }
 }

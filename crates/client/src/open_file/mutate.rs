@@ -274,6 +274,16 @@ impl OpenFile {
             if loss_count.is_some_and(|count| count != self.get_page_loss_count()) {
                 return Err(Error::Storage { file: self.id, object, error: StorageError::LateWriteBack });
             }
+            let modification_time =
+                match context.write_clock.assign_write_time(&context.runtime, view.change_time) {
+                    Ok(time) => time,
+                    Err(delay) => {
+                        drop(credit);
+                        context.runtime.sleep(delay).await;
+                        retry.reset(context.runtime.get_boot_time());
+                        continue;
+                    }
+                };
             let attempt = exactly_once.begin_attempt(capability, pinned_capability.is_some(), || {
                 target.get_recent_sequence(context.runtime.get_boot_time())
             });
@@ -283,7 +293,7 @@ impl OpenFile {
                 deadline: sample.get_deadline(expiry),
                 page_ordering,
                 prior_sequence: attempt.prior_sequence,
-                modification_time: context.write_clock.assign_write_time(&context.runtime, view.change_time),
+                modification_time,
                 operation,
             };
             let mut record_expiry = |expiry| {

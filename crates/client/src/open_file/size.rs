@@ -184,8 +184,8 @@ impl OpenFile {
     pub(crate) async fn complete_attributes(self: &Arc<Self>, attributes: Attributes) -> Result<Attributes> {
         let snapshot = self.query_whole_records().await?;
         let completed = snapshot.complete_attributes(attributes);
-        // Version 4 and its mounts can leave a time in the future without a step of the cluster clock.
-        if !completed.change_time.is_in_future(self.context.write_clock.get_time(&self.context.runtime)) {
+        // The leader may not have reset the file since a step back. Version 4 and its mounts also leave such times.
+        if !self.context.write_clock.may_be_in_future(&self.context.runtime, completed.change_time) {
             return Ok(completed);
         }
         let request = ResetTimes {

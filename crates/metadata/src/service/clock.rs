@@ -8,7 +8,7 @@ use futures::future::join4;
 use parking_lot::Mutex;
 use stripefs_consensus::ReplicatedStore;
 use stripefs_layout::{BootTime, Timestamp};
-use stripefs_protocol::timing::{CLOCK_TOLERANCE, SILENCE_TIMEOUT};
+use stripefs_protocol::timing::{CLOCK_STEP_DURATION, CLOCK_TOLERANCE};
 use stripefs_runtime::Runtime;
 use tokio::sync::Notify;
 
@@ -176,16 +176,16 @@ impl Leader {
         .await;
     }
 
-    /// Returns once each client has the time after the last step, or is silent. After a step forward, a change would
-    /// hide the writes of a client that has the earlier time. After a step back, that client's `stat` would not detect
-    /// the future time that hides the change.
+    /// Returns once each client has the time after the last step, or its estimate has expired. After a step forward, a
+    /// change would hide the writes of a client that has the earlier time. After a step back, that client's `stat` would
+    /// not detect the future time that hides the change.
     pub async fn announce_steps(&self) {
         let _guard = self.clock.announcement_lock.lock().await;
         let step_count = self.clock.unannounced_step_count.load(SeqCst);
         if step_count == 0 {
             return;
         }
-        let deadline = self.runtime.get_boot_time() + SILENCE_TIMEOUT;
+        let deadline = self.runtime.get_boot_time() + CLOCK_STEP_DURATION;
         let requests = self.with_sessions(|table| table.request_all_renewals());
         while !self.with_sessions(|table| table.have_renewed(&requests))
             && self.runtime.get_boot_time() < deadline

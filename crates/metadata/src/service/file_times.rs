@@ -34,9 +34,6 @@ impl Leader {
 
     /// Follows a grant for an imminent write. Returns whether `grant` is outdated.
     pub async fn reset_times_before_write(&self, file: FileId, grant: &LayoutGrant) -> Result<bool> {
-        if self.clock.has_unannounced_step() {
-            Box::pin(self.announce_steps()).await;
-        }
         let inode_time = self.read_applied_rows(move |view| Ok(get_inode(view, file)?.change_time)).await?;
         let change_time = inode_time.max(grant.change_time);
         if change_time.max(grant.modification_time) <= self.clock.get_time() {

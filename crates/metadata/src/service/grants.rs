@@ -78,6 +78,12 @@ impl Leader {
         if mode == AccessMode::ReadWrite {
             self.begin_page_recalls(session, &mut grant);
             self.prepare_writer(session, &grant).await;
+            // A new writer may have no earlier estimate of the clock, and would not wait after a step by itself.
+            if (reason == GrantReason::Open || request.write_range.is_some())
+                && self.clock.has_unannounced_step()
+            {
+                Box::pin(self.announce_steps()).await;
+            }
             // This follows the layout, so it has every privilege from before the generation.
             grant.has_privileges =
                 self.read_applied_rows(move |view| namespace::has_privileges(view, file)).await?;

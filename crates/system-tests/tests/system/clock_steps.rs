@@ -208,6 +208,67 @@ async fn a_new_clients_write_just_after_a_large_step_replaces_the_times() {
     }
 }
 
+/// Asserts that a mount whose renewals get `renewal_fault` sees another client's write just after a step back.
+async fn write_before_reader_knows_of_step(renewal_fault: fn() -> Fault, is_reopened: bool) {
+    // This varies the interval between the step and the reader's last renewal.
+    for delay_milliseconds in [0, 250, 500, 750] {
+        let cluster = Cluster::start().await;
+        let ((writer, _), (reader, link)) =
+            (cluster.start_client(WaitPolicy::Timeout), cluster.start_mount());
+        let mut file = open_striped(&writer, 3).await;
+        file.write_at(0, create_data(1, 3 * UNIT)).await.unwrap();
+        // Without a session, the reader would have no estimate of the cluster clock.
+        reader.enable_cache();
+        let _reader_file = reader.open_path(ROOT, "/file", &OpenOptions::for_reading()).await.unwrap();
+        // Only the first object gets a future time, so the leader's state shows none.
+        cluster.environment.set_wall_offset(STEP_SECONDS as _);
+        sleep_seconds(3).await;
+        file.write_at(0, create_data(1, 1)).await.unwrap();
+        let old = reader.get_attributes(file.get_id()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(delay_milliseconds)).await;
+        if is_reopened {
+            file.close().await.unwrap();
+        }
+        // The leader's own reset would otherwise precede the write.
+        cluster.metadata_link.as_ref().unwrap().set_interceptor(|request| match request {
+            Request::Storage(StorageRequest::StatObject(_)) => Fault::Refuse,
+            _ => Fault::None,
+        });
+        cluster.environment.set_wall_offset(0);
+        sleep_seconds(2).await;
+        link.set_interceptor(move |request| match request {
+            Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_))) => renewal_fault(),
+            _ => Fault::None,
+        });
+        // The cluster clock steps back 3 to 3.25 s after the wall clock.
+        tokio::time::sleep(Duration::from_millis(1300)).await;
+        if is_reopened {
+            (file, _) = cluster.open_file().await;
+        }
+        file.write_at(2 * UNIT, create_data(2, 1)).await.unwrap();
+        let new = reader.get_attributes(old.file).await.unwrap();
+        assert!(
+            new.modification_time != old.modification_time && new.change_time != old.change_time,
+            "delay_milliseconds={delay_milliseconds}: from {old:?} to {new:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mount_that_learns_late_of_a_step_back_sees_a_write() {
+    write_before_reader_knows_of_step(|| Fault::DelayReply(Duration::from_millis(400)), false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mount_that_misses_a_step_back_sees_a_write() {
+    write_before_reader_knows_of_step(|| Fault::Refuse, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mount_that_misses_a_step_back_sees_a_new_writers_write() {
+    write_before_reader_knows_of_step(|| Fault::Refuse, true).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn times_advance_after_a_change_to_a_leader_whose_clock_is_behind() {
     // The write is up to 9 s after the last record of the clock.
