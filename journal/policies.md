@@ -18,10 +18,22 @@ None of the rejected options was built.
 | Cached attributes | They keep the old access time. | A recall of the leases, which would discard the caches of a job that has just opened its input. |
 | A change after the scan | Apply runs the scan's own selection again, and checks the name and the ancestors. | Comparing a generation and times. That misses a directory that was moved out of the tree. |
 | An open after the scan | A fence in the leader's lock table, from the check until the commit | A check alone. The recall of the directory's leases can take seconds, in which an open would succeed. |
-| A step of the clock | An overdue purge is suspended. | Relying on the trash, which holds 5% of a pool, while a wrong year selects all files. |
+| A step of the clock | The age counts [without steps and outages](#steps-of-the-clock). | Relying on the trash, which holds 5% of a pool, while a wrong year selects all files. |
 | Where rules run | On the leader, with their state in one row each | A command under cron, which needs a credential on some machine and its own failover. |
 | `find --name` | The command matches the names. | The leader: a mount passes a query as an attribute name of at most 255 bytes. |
 
+## Steps of the clock
+
+| Attempt | Result |
+|---|---|
+| Suspend a purge that is overdue by a day, and count the ages of a run up to its start | The simulator stepped the clock back during a run, which then took a file that had just been changed. |
+| Also count them only up to the time of the command (e900aca7) | An independent tester (a model) set the leader's clock back by 60 days for 8 s, and wrote a file. The correction ended the suspension, and `--age 30d` took that file. A step forward by less than a day suspended nothing. |
+| Count each step forward as a use of every file | Not built. A cluster with one outage a month would never purge. |
+| **Record the steps, and take only what precedes the clock's lowest value within the age** | Chosen. It replaces the suspension. `a_step_of_the_clock_makes_no_file_older` covers both directions. |
+
+Apply sees a step as a command that is over 15 s from the clock's record, so no crash can separate a wrong time from its step. It cannot tell an outage from a step, and counts neither.
+The list holds 32 steps. Merging the closest two would let old, distant steps displace all recent ones, so a merge takes the shortest distance in relation to the time since.
+The cost is that a clock that was briefly in 1970 stops a purge for its whole age.
 
 ## Times
 

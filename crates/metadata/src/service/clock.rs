@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 
 use super::Leader;
 use crate::state::Change;
-use crate::state::clock::ClockRecord;
+use crate::state::clock::{ClockRecord, RECORD_INTERVAL};
 use crate::state::tables::CLOCK;
 
 /// While the clock is ahead of the wall clock, it runs slower than the boot clock by this fraction. Clients extrapolate
@@ -24,7 +24,6 @@ const SLEW_RATE: f64 = 0.005;
 const MAX_SLEWED_OFFSET: Duration = Duration::from_secs(20);
 /// The offset must last this long before a step. Meanwhile the clients report the files that they had closed before.
 const STEP_DELAY: Duration = Duration::from_secs(3);
-const RECORD_INTERVAL: Duration = Duration::from_secs(10);
 /// The kernel reports no steps of the wall clock to a `Runtime`, and the store no commits to a follower.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The expected limit of the time between the proposal of a record and its observation by a follower.

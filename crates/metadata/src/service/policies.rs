@@ -40,17 +40,10 @@ impl Leader {
     }
 
     pub async fn list_policies(&self) -> Result<Vec<PolicyStatus>> {
-        let now = self.clock.get_time();
         self.read_applied_state(move |view| {
             let describe_policy = |policy: Policy| {
-                let (path, is_suspended) = (get_path(view, policy.rule.directory)?, policy.is_suspended(now));
-                Ok(PolicyStatus {
-                    name: policy.name,
-                    rule: policy.rule,
-                    path,
-                    last_run: policy.last_run,
-                    is_suspended,
-                })
+                let path = get_path(view, policy.rule.directory)?;
+                Ok(PolicyStatus { name: policy.name, rule: policy.rule, path, last_run: policy.last_run })
             };
             list_policies(view)?.into_iter().map(describe_policy).collect()
         })
@@ -206,7 +199,6 @@ impl Leader {
     async fn run_policy(&self, policy: &Policy, scan_lock: &tokio::sync::Mutex<()>) -> Result<()> {
         let Policy { name, creation_time, request_number, .. } = policy.clone();
         let identity = RunIdentity { name, creation_time, start_time: self.clock.get_time() };
-        let start_time = self.runtime.get_boot_time();
         let mut run = PolicyRun { request_number, ..PolicyRun::default() };
         match self.scan_tree(policy, &identity, scan_lock, &mut run).await {
             Err(Failure::Refused(error)) if !matches!(error, MetadataError::NotLeader { .. }) => {
@@ -214,8 +206,7 @@ impl Leader {
             }
             result => result?,
         }
-        // A step of the clock during the run must still suspend the next one.
-        run.end_time = identity.start_time + (self.runtime.get_boot_time() - start_time);
+        run.end_time = self.clock.get_time();
         tracing::info!(policy = policy.name, run.file_count, run.bytes, run.error, "a policy has run");
         self.commit_change(Change::FinishPolicyRun(identity, run)).await
     }

@@ -1,6 +1,7 @@
 //! The replicated state machine.
 
 pub(crate) mod clock;
+pub(crate) mod clock_steps;
 pub(crate) mod file_locks;
 pub(crate) mod job_limits;
 pub(crate) mod lock_index;
@@ -456,6 +457,7 @@ fn apply_change(
         }
         Change::ResetTimes(request) => encode_response(clock::reset_times(transaction, request, now)),
         Change::RecordClock(record) => {
+            clock::advance_record(transaction, record.time)?;
             tables::CLOCK.put_row(transaction, &(), &record);
             Ok(Bytes::new())
         }
@@ -490,7 +492,11 @@ fn apply_once(
         }
     }
     let mut is_final = true;
-    let records_time = new_request.is_some() || matches!(change, Change::EndSession(_));
+    if new_request.is_some()
+        || matches!(change, Change::BeginTerm { .. } | Change::EndSession(_) | Change::PurgeFiles(..))
+    {
+        clock::advance_record(transaction, time)?;
+    }
     let is_limited = change.is_limited_by_quotas();
     let closed_file = if let Change::RenameOverClosedFile(_, file) = change { Some(file) } else { None };
     // The commands of earlier versions must keep their effect.
@@ -513,9 +519,6 @@ fn apply_once(
     })?;
     if reply.is_err() {
         transaction.roll_back_command();
-    }
-    if records_time && reply.is_ok() {
-        clock::advance_record(transaction, time)?;
     }
     if let Some((record, id)) = new_request.filter(|_| is_final) {
         record_reply(transaction, record, id, &reply);

@@ -63,6 +63,7 @@ pub(crate) const SESSION_LOCK_COUNTS: Table<(SessionId, FileId), u32> = Table::n
 /// The name in the credential with which each storage server last registered.
 pub(crate) const SERVER_CREDENTIALS: Table<ServerId, String> = Table::new(34);
 pub(crate) const CLOCK: Table<(), ClockRecord> = Table::new(45);
+pub(crate) const CLOCK_STEPS: Table<(), super::clock_steps::ClockSteps> = Table::new(46);
 pub(crate) const IMPORTS: Table<ImportId, ImportRecord> = Table::new(103);
 /// Keyed by the inode number in the source. An import needs its rows until it is published.
 pub(crate) const SOURCE_INODES: Table<(ImportId, u64), ImportedInode> = Table::new(104);

@@ -83,8 +83,6 @@ pub struct PolicyStatus {
     /// `None` if the directory is deleted.
     pub path: Option<Bytes>,
     pub last_run: Option<PolicyRun>,
-    /// A purge waits for a [`RunPolicy`], because an outage or a step of the clock has aged all files.
-    pub is_suspended: bool,
 }
 
 /// Returns one page of the files that a run would consider now, and changes nothing.

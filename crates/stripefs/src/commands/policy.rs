@@ -198,14 +198,11 @@ fn convert_to_json(policy: &PolicyStatus) -> serde_json::Value {
         "interval_seconds": policy.rule.interval_seconds,
         "options": serde_json::Map::from_iter(options),
         "last_run": last_run,
-        "is_suspended": policy.is_suspended,
     })
 }
 
 fn describe_last_run(policy: &PolicyStatus) -> String {
-    let Some(run) = policy.last_run.as_ref().filter(|_| !policy.is_suspended) else {
-        return if policy.is_suspended { "suspended until `policy run`" } else { "-" }.into();
-    };
+    let Some(run) = policy.last_run.as_ref() else { return "-".into() };
     let age = format_duration(SystemTime::now().duration_since(run.end_time.into()).unwrap_or_default());
     let error = run.error.as_ref().map(|error| format!(", failed: {error}")).unwrap_or_default();
     escape_text(format!("{age} ago: {} files, {}{error}", run.file_count, format_size(run.bytes)))

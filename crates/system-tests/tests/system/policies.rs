@@ -192,22 +192,37 @@ async fn a_purge_spares_a_file_that_changes_after_the_scan() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_step_of_the_clock_suspends_a_purge() {
-    let setup = Setup::start().await;
-    write_file(&setup.client, ALICE, "/shared/file", 1, 1).await;
-    setup.add_policy("purge", setup.build_rule(PolicyAction::Purge, 30 * 86_400)).await.unwrap();
-    sleep_seconds(20).await;
-    setup.cluster.environment.set_wall_offset(365 * 86_400);
-    sleep_seconds(60).await;
-    assert!(setup.get_status().await.is_suspended);
-    assert_eq!(setup.list_files().await, ["file"]);
-    setup
-        .client
-        .get_administration()
-        .call_with_id(|id| RunPolicy { id, name: "purge".into() })
-        .await
-        .unwrap();
-    wait_until("the file is purged", async || setup.list_files().await.is_empty()).await;
+async fn a_step_of_the_clock_makes_no_file_older() {
+    const YEAR: u64 = 365 * 86_400;
+    const PURGE_AGE_SECONDS: u64 = 200;
+    // The wall clock's offsets while the file is written and afterwards.
+    for (use_offset, final_offset) in
+        [(YEAR, 2 * YEAR), (YEAR, YEAR + 3600), (YEAR, YEAR + 12), (0, YEAR), (YEAR - 3600, YEAR)]
+    {
+        for changes_leader in [false, true] {
+            let cluster = Cluster::start().await;
+            cluster.environment.set_wall_offset(YEAR);
+            let setup = Setup::start_in(cluster).await;
+            setup
+                .add_policy("purge", setup.build_rule(PolicyAction::Purge, PURGE_AGE_SECONDS))
+                .await
+                .unwrap();
+            let case = format!("offsets {use_offset} and {final_offset}, changes_leader={changes_leader}");
+            setup.cluster.environment.set_wall_offset(use_offset);
+            sleep_seconds(8).await;
+            write_file(&setup.client, ALICE, "/shared/file", 1, 1).await;
+            setup.cluster.environment.set_wall_offset(final_offset);
+            if changes_leader {
+                setup.cluster.restart_metadata();
+            }
+            let administration = setup.client.get_administration();
+            administration.call_with_id(|id| RunPolicy { id, name: "purge".into() }).await.unwrap();
+            sleep_seconds(PURGE_AGE_SECONDS - 5).await;
+            assert_eq!(setup.list_files().await, ["file"], "{case}");
+            sleep_seconds(PURGE_AGE_SECONDS).await;
+            assert!(setup.list_files().await.is_empty(), "{case}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -20,7 +20,6 @@ use crate::failure::{Result, require_condition};
 use crate::state::tables::POLICIES;
 
 const MAX_POLICY_COUNT: usize = 1024;
-const DAY_SECONDS: u64 = 86_400;
 pub(super) const ROOT_USER: &User = &User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,16 +53,9 @@ impl Policy {
         self.request_number > self.last_run.as_ref().map_or(0, |run| run.request_number)
     }
 
-    /// A purge that is long overdue follows an outage or a step of the clock, in which nobody could use a file.
-    pub fn is_suspended(&self, now: Timestamp) -> bool {
-        let max_delay = u64::from(self.rule.age_seconds / 4).max(DAY_SECONDS);
-        self.rule.action == PolicyAction::Purge
-            && self.get_idle_seconds(now) > u64::from(self.rule.interval_seconds) + max_delay
-    }
-
     /// The first run waits too, which leaves the time for a dry run.
     pub fn is_scheduled(&self, now: Timestamp) -> bool {
-        self.get_idle_seconds(now) >= self.rule.interval_seconds.into() && !self.is_suspended(now)
+        self.get_idle_seconds(now) >= self.rule.interval_seconds.into()
     }
 
     /// Returns how far an access time may lag for this rule.

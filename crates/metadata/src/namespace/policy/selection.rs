@@ -15,11 +15,13 @@ use crate::namespace::access_times::{compute_max_lag, compute_resolution, get_tr
 use crate::namespace::find::{list_pool_targets, list_targets};
 use crate::namespace::imports::find_publication_time;
 use crate::namespace::{Inode, find_files};
+use crate::state::clock::{MAX_RECORD_DISTANCE, get_steps};
 use crate::state::tables::INODES;
 
 pub(crate) struct Selector<'a> {
     policy: &'a Policy,
-    now: Timestamp,
+    /// A file whose last use is earlier has the rule's age.
+    cutoff_seconds: i64,
     tracking_start: i64,
     source_targets: Option<BTreeSet<TargetId>>,
     destination_targets: BTreeSet<TargetId>,
@@ -27,9 +29,17 @@ pub(crate) struct Selector<'a> {
 
 impl<'a> Selector<'a> {
     pub fn new(view: &dyn View, policy: &'a Policy, now: Timestamp) -> Result<Self> {
+        let age_seconds = policy.rule.age_seconds;
+        // Only a purge does harm if it is early. Its margin covers a step that is too small to be recorded.
+        let cutoff_seconds = if policy.rule.action == PolicyAction::Purge {
+            let margin_seconds = (age_seconds / 8).min(MAX_RECORD_DISTANCE.as_secs() as u32);
+            get_steps(view)?.compute_cutoff(now.seconds, age_seconds.saturating_add(margin_seconds))
+        } else {
+            now.seconds.saturating_sub(age_seconds.into())
+        };
         Ok(Self {
             policy,
-            now,
+            cutoff_seconds,
             tracking_start: get_tracking_start(view)?,
             source_targets: policy
                 .rule
@@ -82,9 +92,8 @@ impl<'a> Selector<'a> {
     }
 
     fn has_age(&self, last_use_seconds: i64) -> bool {
-        let age_seconds = i64::from(self.policy.rule.age_seconds);
-        // Times are rounded down, so only a greater difference proves the age.
-        age_seconds == 0 || self.now.seconds.saturating_sub(last_use_seconds) > age_seconds
+        // Times are rounded down, so only an earlier second proves the age.
+        self.policy.rule.age_seconds == 0 || last_use_seconds < self.cutoff_seconds
     }
 
     fn select_rows(
