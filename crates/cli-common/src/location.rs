@@ -135,7 +135,16 @@ fn convert_control_error(error: ControlError) -> anyhow::Error {
     }
 }
 
-fn create_mounted_file(path: &Path, striping: &Striping) -> Result<bool> {
+/// Returns `striping` with the pool of the file or directory that `report` describes.
+pub fn copy_pool(striping: &Striping, report: StripingReport) -> Striping {
+    let (StripingReport::Directory { striping: current, .. }
+    | StripingReport::File { striping: current, .. }) = report;
+    let mut striping = striping.clone();
+    striping.placement.pool = current.placement.pool;
+    striping
+}
+
+fn create_mounted_file(path: &Path, striping: &Striping, inherits_pool: bool) -> Result<bool> {
     if fs::exists(path)? {
         return Ok(false);
     }
@@ -145,7 +154,13 @@ fn create_mounted_file(path: &Path, striping: &Striping) -> Result<bool> {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Ok(false),
         result => result?,
     };
-    control::set_striping(path, Some(striping))
+    // The new file has its directory's pool, and the user may lack the permission to read that directory.
+    let striping = match inherits_pool {
+        true => control::get_striping(path).map(|report| copy_pool(striping, report)),
+        false => Ok(striping.clone()),
+    };
+    striping
+        .and_then(|striping| control::set_striping(path, Some(&striping)))
         .map_err(convert_control_error)
         .inspect_err(|_| drop(fs::remove_file(path)))?;
     Ok(true)
@@ -290,14 +305,25 @@ impl FileAccess {
     }
 
     /// Creates an empty file with `striping`. Returns false if the name exists.
-    pub async fn create_file(&self, location: &Location, striping: &Striping) -> Result<bool> {
+    pub async fn create_file(
+        &self,
+        location: &Location,
+        striping: &Striping,
+        inherits_pool: bool,
+    ) -> Result<bool> {
         match location {
             Location::Mounted(path) => {
                 let striping = striping.clone();
-                run_on_path(path, move |path| create_mounted_file(path, &striping)).await
+                run_on_path(path, move |path| create_mounted_file(path, &striping, inherits_pool)).await
             }
             Location::InCluster(path) => {
-                let new_file = NewFile::Regular { striping: Some(striping.clone()) };
+                let striping = match path.parent().filter(|_| inherits_pool) {
+                    Some(parent) => {
+                        copy_pool(striping, self.get_striping(&Location::InCluster(parent.into())).await?)
+                    }
+                    None => striping.clone(),
+                };
+                let new_file = NewFile::Regular { striping: Some(striping) };
                 match self
                     .get_client()
                     .await?

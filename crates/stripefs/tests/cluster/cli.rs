@@ -64,6 +64,33 @@ fn names_are_escaped_and_a_closed_pipe_is_silent() {
 }
 
 #[test]
+fn setstripe_keeps_the_pool_and_statvfs_reports_it() {
+    let cluster = TestCluster::start(2, 1);
+    cluster.run_command("server add --count 2 --pool flash --capacity 1G");
+    let get_pool = |name| cluster.run_command(&format!("getstripe -p mnt/0/{name}")).trim().to_owned();
+    fs::create_dir(cluster.get_path(0, "run")).unwrap();
+    let no_pool = get_pool("run");
+    cluster.run_command("setstripe -p flash mnt/0/run");
+    cluster.run_command("setstripe -c 1 mnt/0/run");
+    cluster.run_command("setstripe -c 2 mnt/0/run/mounted stripefs:/run/direct");
+    cluster.run_command("setstripe -S 1M mnt/0/run/mounted stripefs:/run/direct");
+    assert_eq!(["run", "run/mounted", "run/direct"].map(get_pool), ["flash"; 3]);
+    fs::write(cluster.get_path(0, "run/mounted"), "data").unwrap();
+    assert_eq!(cluster.list_file_servers("run/mounted"), BTreeSet::from([2, 3]));
+    cluster.run_command("setstripe --no-pool mnt/0/run/direct mnt/0/run/unlimited");
+    cluster.run_command("setstripe -o 0,1 mnt/0/run/listed");
+    assert_eq!(["run/direct", "run/unlimited", "run/listed"].map(get_pool), [no_pool.as_str(); 3]);
+
+    let get_total_mib = |name| {
+        let statistics = rustix::fs::statvfs(cluster.get_path(0, name)).unwrap();
+        assert!(statistics.f_bavail <= statistics.f_blocks);
+        statistics.f_blocks * statistics.f_frsize / MIB as u64
+    };
+    assert_eq!(["run", "run/mounted"].map(get_total_mib), [1024; 2]);
+    assert!(["", "run/unlimited"].map(get_total_mib).iter().all(|&total_mib| total_mib > 1024));
+}
+
+#[test]
 fn migrate_finds_the_cluster_of_a_mount_and_refuses_another() {
     let cluster = TestCluster::start(2, 1);
     let expected = cluster.create_striped_file("file", "-c 2 -S 64K", MIB);

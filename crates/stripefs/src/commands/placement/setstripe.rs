@@ -7,7 +7,7 @@ use clap::{ArgMatches, Args};
 use futures::{StreamExt, stream};
 use stripefs_cli_common::components::ComponentArguments;
 use stripefs_cli_common::connection::ClusterSelector;
-use stripefs_cli_common::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileAccess, Location};
+use stripefs_cli_common::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileAccess, Location, copy_pool};
 use stripefs_cli_common::redundancy::RedundancyArguments;
 use stripefs_cli_common::server_list::ServerIds;
 use stripefs_layout::{Placement, ServerId, Striping};
@@ -51,12 +51,15 @@ pub struct SetstripeArguments {
     stripe_index: i32,
     #[command(flatten)]
     placement: PlacementArguments,
+    /// Use all pools. Without this, -p or -o, the path keeps the pool that it has or inherits
+    #[arg(long, conflicts_with = "pool")]
+    no_pool: bool,
     #[command(flatten)]
     redundancy: RedundancyArguments,
     /// Remove a directory's default
     #[arg(short, long, conflicts_with_all = [
-        "stripe_count", "stripe_size", "component_end", "stripe_index", "servers", "pool", "mirror_count",
-        "data_count", "parity_count",
+        "stripe_count", "stripe_size", "component_end", "stripe_index", "servers", "pool", "no_pool",
+        "mirror_count", "data_count", "parity_count",
     ])]
     delete: bool,
     /// A path under a mount, or stripefs:/PATH
@@ -80,10 +83,12 @@ impl SetstripeArguments {
 
     pub async fn run_command(self, selector: &ClusterSelector, matches: &ArgMatches) -> Result<()> {
         let striping = (!self.delete).then(|| self.build_striping(matches)).transpose()?;
+        let keeps_pool = !self.no_pool && self.placement.get_placement() == Placement::default();
         let access = FileAccess::new(selector, &self.paths);
         let mut failures = FailureCounter::default();
-        let results = stream::iter(&self.paths)
-            .map(async |location| (location, apply_striping(&access, location, striping.as_ref()).await));
+        let results = stream::iter(&self.paths).map(async |location| {
+            (location, apply_striping(&access, location, striping.clone(), keeps_pool).await)
+        });
         let mut results = std::pin::pin!(results.buffered(CONCURRENT_PATH_COUNT));
         while let Some((location, result)) = results.next().await {
             failures.record_result(location, result)?;
@@ -92,14 +97,20 @@ impl SetstripeArguments {
     }
 }
 
-async fn apply_striping(access: &FileAccess, location: &Location, striping: Option<&Striping>) -> Result<()> {
-    if let Some(striping) = striping
-        && access.create_file(location, striping).await?
+async fn apply_striping(
+    access: &FileAccess,
+    location: &Location,
+    mut striping: Option<Striping>,
+    keeps_pool: bool,
+) -> Result<()> {
+    if let Some(striping) = &striping
+        && access.create_file(location, striping, keeps_pool).await?
     {
         return Ok(());
     }
     let deadline = Instant::now() + 2 * SESSION_TIMEOUT;
-    while let StripingReport::File { objects, layout, .. } = access.get_striping(location).await? {
+    let mut report = access.get_striping(location).await?;
+    while let StripingReport::File { objects, layout, .. } = &report {
         ensure!(striping.is_some(), "-d applies only to directories");
         ensure!(
             layout.list_objects().next().is_none(),
@@ -114,8 +125,12 @@ async fn apply_striping(access: &FileAccess, location: &Location, striping: Opti
             "the objects from before the file's release are not freed yet; see `stripefs status`"
         );
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        report = access.get_striping(location).await?;
     }
-    access.set_striping(location, striping).await
+    if keeps_pool {
+        striping = striping.map(|striping| copy_pool(&striping, report));
+    }
+    access.set_striping(location, striping.as_ref()).await
 }
 
 #[cfg(test)]
