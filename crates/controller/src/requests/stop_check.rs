@@ -202,8 +202,11 @@ fn find_stop_blocker(
 struct SpareTargets {
     /// The one with the most free space in each failure domain.
     best_targets: Vec<TargetId>,
-    /// All of them together have space for the data of the stopped targets.
-    has_total_space: bool,
+    /// The copy limit of each target, and their sum.
+    free_sizes: Vec<u64>,
+    free_bytes: u64,
+    /// What the pool's stopped targets store.
+    stopped_bytes: u64,
 }
 
 impl SpareTargets {
@@ -211,10 +214,10 @@ impl SpareTargets {
         let placement = Placement { pool: pool.clone(), ..Placement::default() };
         // A drain can end at any time, and its server then takes no data.
         let candidates = Candidates::new(cluster, &placement, 0, false);
-        let (mut best_targets, mut spare_bytes) = (BTreeMap::new(), 0_u64);
+        let (mut best_targets, mut free_sizes) = (BTreeMap::new(), Vec::new());
         for target in candidates.list_targets(0).filter(|target| !stopped.contains(target)) {
             let space = cluster.get_space(target);
-            spare_bytes = spare_bytes.saturating_add(space.get_unreserved_bytes());
+            free_sizes.push(space.get_copy_limit());
             let ranked = ((space.has_free_space(0), space.get_copy_limit()), target);
             let best = best_targets.entry(cluster.get_domain(target)).or_insert(ranked);
             *best = ranked.max(*best);
@@ -225,7 +228,18 @@ impl SpareTargets {
         let stopped_bytes =
             in_pool.map(|&target| cluster.get_space(target).usage.stored_bytes).fold(0, u64::saturating_add);
         let best_targets = best_targets.into_values().map(|(_, target)| target).collect();
-        Self { best_targets, has_total_space: stopped_bytes <= spare_bytes }
+        let free_bytes = free_sizes.iter().copied().fold(0, u64::saturating_add);
+        Self { best_targets, free_sizes, free_bytes, stopped_bytes }
+    }
+
+    /// Returns whether the data of the stopped targets fits if all of it is in replicas of `replica_bytes`. A replica is
+    /// rebuilt whole, and in any order, so a smaller remainder of a target does not count.
+    fn can_take_replicas(&self, replica_bytes: u64) -> bool {
+        let Some(surplus_bytes) = self.free_bytes.checked_sub(self.stopped_bytes) else { return false };
+        // The first condition implies the second, and spares most objects a pass over all targets.
+        replica_bytes.saturating_mul(self.free_sizes.len() as u64) <= surplus_bytes
+            || self.free_sizes.iter().map(|bytes| bytes / replica_bytes).fold(0, u64::saturating_add)
+                >= self.stopped_bytes / replica_bytes
     }
 }
 
@@ -248,7 +262,7 @@ fn can_replace_members(
             let usage = cluster.get_space(source.target).usage;
             required_bytes = required_bytes.max(usage.stored_bytes / usage.replica_count.max(1));
         }
-        spare.has_total_space
+        spare.can_take_replicas(required_bytes)
             && spare.best_targets.iter().any(|&target| {
                 staying.iter().all(|copy| cluster.get_domain(copy.target) != cluster.get_domain(target))
                     && cluster.get_space(target).has_free_space(required_bytes)
