@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use stripefs_controller_state::record::rebalance::{PlannedMove, Quotas, scale_bytes};
+use stripefs_controller_state::record::rebalance::{PlannedMove, Quotas, Source, scale_bytes};
 use stripefs_controller_state::record::{FileRecord, Replica, ShardRecord};
 use stripefs_layout::{MIB, ReplicaId, TargetId};
 use stripefs_protocol::metadata::{PlanRebalance, ServerState, TargetPlan, TargetUsage};
@@ -77,18 +77,7 @@ pub fn plan_balance(cluster: &ClusterMap, request: &PlanRebalance) -> Vec<Target
 /// Plans to move data off the targets that are filling up, as far as the others of their pool have space.
 pub fn plan_low_space_rebalance(cluster: &ClusterMap) -> Vec<TargetPlan> {
     let mut plans = Vec::new();
-    for mut targets in list_pools(cluster).into_values() {
-        // A failover takes a replacement even if its object fits nowhere. Other replicas must then leave that target.
-        let is_overcommitted = |&(target, _): &(TargetId, _)| {
-            let space = cluster.get_space(target);
-            space.reservation.unwritten_bytes
-                > space.usage.available_bytes.saturating_add(space.reservation.releasable_bytes)
-        };
-        if targets.iter().any(is_overcommitted) {
-            for (target, usage) in &mut targets {
-                usage.available_bytes = cluster.get_space(*target).get_unreserved_bytes();
-            }
-        }
+    for targets in list_pools(cluster).into_values() {
         let sum_usage = |get_bytes: fn(&TargetUsage) -> u64| {
             targets.iter().fold(0, |sum: u64, (_, usage)| sum.saturating_add(get_bytes(usage)))
         };
@@ -127,6 +116,34 @@ pub fn plan_low_space_rebalance(cluster: &ClusterMap) -> Vec<TargetPlan> {
     plans
 }
 
+/// Plans to move replicas off each target that has more reserved than it can store. A failover takes a replacement even if
+/// its object fits nowhere, and clients' writes then fill that target.
+pub fn plan_reservation_moves(cluster: &ClusterMap) -> Quotas {
+    let mut quotas = Quotas::default();
+    if cluster.reservations.list_unwritten_bytes().all(|(target, _)| cluster.count_missing_bytes(target) == 0)
+    {
+        return quotas;
+    }
+    for targets in list_pools(cluster).into_values() {
+        let (mut sources, mut destinations) = (Vec::new(), Vec::new());
+        for (target, _) in targets {
+            let space = cluster.get_space(target);
+            match cluster.count_missing_bytes(target) {
+                0 => destinations.extend(space.has_free_space(1).then(|| (target, space.get_copy_limit()))),
+                bytes => sources.push((
+                    target,
+                    Source::from_missing_bytes(bytes.saturating_add(space.get_margin_bytes())),
+                )),
+            }
+        }
+        if !sources.is_empty() && !destinations.is_empty() {
+            quotas.sources.extend(sources);
+            quotas.destinations.extend(destinations);
+        }
+    }
+    quotas
+}
+
 /// Chooses a destination for `source`, given the file's `earlier_moves`, and charges it.
 pub fn plan_move(
     quotas: &mut Quotas,
@@ -158,7 +175,9 @@ pub fn plan_move(
         let object = record
             .list_current_objects()
             .find(|object| object.list_copies().any(|copy| copy.id == source))?;
-        let replica = object.find_replica(source).filter(|replica| !replica.is_leaving())?;
+        // A replacement stores less than its move needs.
+        let replica =
+            object.find_replica(source).filter(|replica| !replica.is_leaving() && !replica.is_replacement)?;
         let others = || object.list_copies().filter(|copy| copy.id != source);
         let mut peers: Vec<_> = others().map(get_copy_target).collect();
         peers.extend(others().chain(object.list_destinations()).map(|peer| peer.target));

@@ -305,7 +305,12 @@ impl FailoverPlanner<'_> {
                 .any(|destination| cluster.get_domain(destination.target) == cluster.get_domain(target));
             let takes_headroom =
                 cluster.pools.len() > 1 && !load.has_spare_bytes(cluster, target, required_bytes);
+            // An object that fits nowhere goes where the least must move away.
+            let space = cluster.get_space(target);
+            let missing_sizes = [space.get_unreserved_bytes(), space.usage.available_bytes]
+                .map(|free_bytes| failures.stored_bytes.saturating_sub(free_bytes));
             let penalty = (
+                missing_sizes,
                 list_residents().count(),
                 displaces_destination,
                 takes_headroom,
@@ -353,14 +358,11 @@ impl FailoverPlanner<'_> {
                 || (cluster.is_same_pool(target, unusable.target) && !is_over_limit(unusable))
         };
         // Writes fail beside a full member, so a draining server, a link that failed earlier and then a slow disk are
-        // last resorts. A full replacement takes only new writes until its repair, so any free space is better than its own.
-        let is_full_replacement =
-            unusable.is_replacement && !cluster.get_space(unusable.target).has_free_space(0);
-        let attempts = [(failures.stored_bytes, false), (failures.stored_bytes, true)].into_iter();
-        let attempts = attempts.chain(is_full_replacement.then_some((0, false))).filter(|_| has_survivor);
+        // last resorts. A target without space for the whole object is none: the parts would block each other's repair.
+        let attempts = [false, true].into_iter().filter(|_| has_survivor);
         let mut find_target = |draft: &Draft| {
-            attempts.clone().find_map(|(required_bytes, is_last_resort)| {
-                self.choose_replacement(draft, &peers, required_bytes, is_last_resort, is_allowed)
+            attempts.clone().find_map(|is_last_resort| {
+                self.choose_replacement(draft, &peers, failures.stored_bytes, is_last_resort, is_allowed)
             })
         };
         let target = find_target(draft)

@@ -93,6 +93,8 @@ impl Reservations {
 pub struct TargetSpace {
     pub usage: TargetUsage,
     pub reservation: Reservation,
+    /// Has just left the reservation, and may be missing from `usage`.
+    pub unreported_bytes: u64,
 }
 
 impl TargetSpace {
@@ -100,10 +102,16 @@ impl TargetSpace {
         self.usage.available_bytes.saturating_sub(self.reservation.unwritten_bytes)
     }
 
-    /// Returns the most that a new copy may take. It leaves a margin, because even overwrites need free space.
+    /// Returns what copies leave free, because even overwrites need free space.
+    pub fn get_margin_bytes(&self) -> u64 {
+        (self.usage.capacity_bytes / 64).clamp(MIN_AVAILABLE_BYTES, MAX_COPY_MARGIN_BYTES)
+    }
+
+    /// Returns the most that a new copy may take.
     pub fn get_copy_limit(&self) -> u64 {
-        let margin_bytes = (self.usage.capacity_bytes / 64).clamp(MIN_AVAILABLE_BYTES, MAX_COPY_MARGIN_BYTES);
-        self.get_unreserved_bytes().saturating_sub(margin_bytes)
+        self.get_unreserved_bytes()
+            .saturating_sub(self.unreported_bytes)
+            .saturating_sub(self.get_margin_bytes())
     }
 
     /// Returns whether a replica of `required_bytes` fits. An empty one may use reserved space.
@@ -145,7 +153,7 @@ impl PoolSpace {
         let (mut pool, mut domains) = (Self::default(), BTreeMap::<_, u64>::new());
         let mut domains_with_free_space = BTreeSet::new();
         for PoolMember { domain, space, takes_data, needed_bytes } in members {
-            let TargetSpace { usage, reservation } = space;
+            let TargetSpace { usage, reservation, .. } = space;
             domains_with_free_space.extend(space.has_free_space(0).then_some(domain));
             // Unlike the capacity, this excludes the engine's reserve and other users of the file system.
             let usable_bytes = usage.stored_bytes.saturating_add(usage.available_bytes);
@@ -245,7 +253,7 @@ mod tests {
             let [capacity_bytes, stored_bytes] = sizes.map(|size| size * GIB);
             let available_bytes = capacity_bytes - stored_bytes;
             let usage = TargetUsage { capacity_bytes, available_bytes, stored_bytes, replica_count: 1 };
-            let space = TargetSpace { usage, reservation: Reservation::default() };
+            let space = TargetSpace { usage, reservation: Reservation::default(), unreported_bytes: 0 };
             PoolMember { domain, space, takes_data: true, needed_bytes: stored_bytes }
         };
         DOMAINS.into_iter().zip(targets).map(create_member).collect()

@@ -27,6 +27,7 @@ pub struct Source {
     /// The last replica that was considered.
     pub cursor: Option<ReplicaId>,
     excess_bytes: u64,
+    /// Zero if all of the excess must leave.
     stored_bytes: u64,
     /// The excess of the replicas up to the cursor, less the bytes that were selected.
     credit_bytes: i64,
@@ -34,9 +35,17 @@ pub struct Source {
 }
 
 impl Source {
+    /// Selects the first replicas that can move, until they have at least `excess_bytes`.
+    pub fn from_missing_bytes(excess_bytes: u64) -> Self {
+        Self { cursor: None, excess_bytes, stored_bytes: 0, credit_bytes: 0, selected_bytes: 0 }
+    }
+
     /// Moves the cursor to `replica`, and returns whether its move would bring the target closer to its share.
     pub fn consider_replica(&mut self, replica: ReplicaId, stored_bytes: u64) -> bool {
         self.cursor = Some(replica);
+        if self.stored_bytes == 0 {
+            return stored_bytes > 0 && self.selected_bytes < self.excess_bytes;
+        }
         let credit_bytes = scale_bytes(stored_bytes, self.excess_bytes, self.stored_bytes);
         self.credit_bytes = self.credit_bytes.saturating_add_unsigned(credit_bytes);
         stored_bytes > 0

@@ -10,10 +10,11 @@ use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::rebalance::{RebalanceChange, find_queued_rebalance, load_status};
 use stripefs_controller_state::record::rebalance::{PlannedMove, Quotas};
 use stripefs_controller_state::record::tables::*;
+use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, FileId, MigrationId, TargetId};
-use stripefs_planning::balance::{plan_low_space_rebalance, plan_move};
+use stripefs_planning::balance::{plan_low_space_rebalance, plan_move, plan_reservation_moves};
 use stripefs_planning::hash::hash_pair;
-use stripefs_protocol::metadata::MetadataError;
+use stripefs_protocol::metadata::{MetadataError, RebalanceStatus};
 use stripefs_protocol::storage::{CopyPriority, ListReplicas, StoredReplica};
 use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
 use stripefs_rpc::Lane;
@@ -31,14 +32,51 @@ const MOVES_PER_COMMAND: usize = 64;
 const LOW_SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// An automatic rebalance that could move nothing is repeated after this long.
 const LOW_SPACE_RETRY_DELAY: Duration = Duration::from_secs(300);
+/// Spaces out the attempts to make room for one target's reservations.
+const RESERVATION_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), LOW_SPACE_RETRY_DELAY);
 /// How long the end of a rebalance waits for the deletion of its sources.
 const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The number of recent attempts to make room for each target's reservations, and the earliest time of the next.
+#[derive(Default)]
+struct ReservationAttempts(BTreeMap<TargetId, (u32, BootTime)>);
+
+impl ReservationAttempts {
+    /// Returns the quotas of the targets that are due, except for those of the running rebalance.
+    fn plan_due_moves(&mut self, controller: &Controller) -> Result<Option<Quotas>, MetadataError> {
+        let now = controller.runtime.get_boot_time();
+        self.0.retain(|_, (count, time)| now < *time + RESERVATION_BACKOFF.get_delay(*count));
+        let mut quotas = plan_reservation_moves(&controller.cluster.read());
+        quotas.sources.retain(|target, _| self.0.get(target).is_none_or(|&(_, time)| now >= time));
+        if quotas.sources.is_empty() {
+            return Ok(None);
+        }
+        controller.read_state(|view, counters| {
+            let (_, current_quotas) = REBALANCE_QUOTAS.get_row(view, &())?.unwrap_or_default();
+            quotas.sources.retain(|target, _| !current_quotas.sources.contains_key(target));
+            Ok((!quotas.sources.is_empty() && !counters.are_migrations_paused).then_some(quotas))
+        })
+    }
+
+    /// Starts or extends a rebalance at once, because clients' writes fill those targets meanwhile.
+    async fn start_due_moves(&mut self, controller: &Controller) -> Result<(), MetadataError> {
+        let Some(quotas) = self.plan_due_moves(controller)? else { return Ok(()) };
+        for &target in quotas.sources.keys() {
+            let (count, time) = self.0.entry(target).or_default();
+            *time = controller.runtime.get_boot_time() + RESERVATION_BACKOFF.get_delay(*count);
+            *count = count.saturating_add(1);
+        }
+        tracing::warn!(targets = ?quotas.sources.keys(), "moving data off targets that lack space for a repair");
+        add_automatic_quotas(controller, quotas).await
+    }
+}
+
 pub async fn run_rebalances(controller: Arc<Controller>) {
     let mut next_low_space_check = controller.runtime.get_boot_time() + LOW_SPACE_CHECK_INTERVAL;
-    let mut relief_times = BTreeMap::new();
+    let (mut relief_times, mut attempts) = (BTreeMap::new(), ReservationAttempts::default());
     loop {
-        let result = advance_rebalance(&controller, &mut next_low_space_check, &mut relief_times).await;
+        let result =
+            advance_rebalance(&controller, &mut next_low_space_check, &mut relief_times, &mut attempts).await;
         if log_failure("rebalance", result) != Some(true) {
             controller.runtime.sleep(POLL_INTERVAL).await;
         }
@@ -56,7 +94,9 @@ async fn advance_rebalance(
     controller: &Arc<Controller>,
     next_low_space_check: &mut BootTime,
     relief_times: &mut BTreeMap<TargetId, BootTime>,
+    attempts: &mut ReservationAttempts,
 ) -> Result<bool, MetadataError> {
+    attempts.start_due_moves(controller).await?;
     let now = controller.runtime.get_boot_time();
     if now >= *next_low_space_check {
         *next_low_space_check = now + LOW_SPACE_CHECK_INTERVAL;
@@ -72,7 +112,17 @@ async fn advance_rebalance(
         return Ok(status.unfinished_migration_count < MAX_UNFINISHED_COUNT
             && queue_round(controller, revision, quotas).await?);
     } else if status.unfinished_migration_count == 0 {
-        wait_for_current_usage(controller).await?;
+        let due_moves = async {
+            while status.is_cancelled || attempts.plan_due_moves(controller)?.is_none() {
+                controller.runtime.sleep(POLL_INTERVAL).await;
+            }
+            Ok(true)
+        };
+        tokio::select! {
+            biased;
+            result = wait_for_current_usage(controller) => result?,
+            result = due_moves => return result,
+        }
         controller.change_rebalance(RebalanceChange::End { number: status.number }).await?;
         if status.is_cancelled || (status.is_automatic && status.moved_bytes == 0) {
             *next_low_space_check = controller.runtime.get_boot_time() + LOW_SPACE_RETRY_DELAY;
@@ -92,9 +142,7 @@ async fn relieve_full_targets(
     controller: &Arc<Controller>,
     relief_times: &mut BTreeMap<TargetId, BootTime>,
 ) -> Result<(), MetadataError> {
-    let (status, (revision, current_quotas)) = controller.read_state(|view, _| {
-        Ok((load_status(view)?, REBALANCE_QUOTAS.get_row(view, &())?.unwrap_or_default()))
-    })?;
+    let (status, (_, current_quotas)) = load_rebalance(controller)?;
     let now = controller.runtime.get_boot_time();
     relief_times.retain(|_, time| status.is_running && now - *time < LOW_SPACE_RETRY_DELAY);
     let mut quotas = Quotas::new(&plan_low_space_rebalance(&controller.cluster.read()));
@@ -109,6 +157,18 @@ async fn relieve_full_targets(
         return Ok(());
     }
     tracing::warn!(targets = ?quotas.sources.keys(), "moving data off targets that are filling up");
+    add_automatic_quotas(controller, quotas).await
+}
+
+/// Returns the status, and the quotas with their revision.
+fn load_rebalance(controller: &Controller) -> Result<(RebalanceStatus, (u64, Quotas)), MetadataError> {
+    controller.read_state(|view, _| {
+        Ok((load_status(view)?, REBALANCE_QUOTAS.get_row(view, &())?.unwrap_or_default()))
+    })
+}
+
+async fn add_automatic_quotas(controller: &Controller, quotas: Quotas) -> Result<(), MetadataError> {
+    let (status, (revision, _)) = load_rebalance(controller)?;
     let change = if status.is_running {
         RebalanceChange::Extend { revision, quotas }
     } else {

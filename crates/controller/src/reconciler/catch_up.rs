@@ -9,6 +9,7 @@ use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::copy_progress::CopyProgress;
 use stripefs_planning::moves::is_small_file;
+use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::storage::{CatchUp, CatchUpStatus, CopyPriority, StorageError};
 use stripefs_rpc::CallError;
 
@@ -96,7 +97,12 @@ fn awaits_standby(step: &Step, object: &ObjectRecord) -> bool {
             && staying.all(|copy| cluster.get_domain(copy.target) != domain)
     };
     // No standby is retired before the write set is complete, so waiting would hold up a drain.
-    let must_be_freed = |standby: &Replica| standby.is_leaving() || cluster.is_draining(standby.target);
+    // An abandoned replacement occupies a target that lacks space.
+    let must_be_freed = |standby: &Replica| {
+        standby.is_leaving()
+            || cluster.is_draining(standby.target)
+            || (standby.is_replacement && standby.is_abandoned())
+    };
     let replacement_count = object.list_members().filter(|member| member.is_replacement).count();
     is_within_grace_period
         && object.list_standbys().filter(|standby| may_return(standby)).count() >= replacement_count
@@ -126,6 +132,22 @@ fn choose_priority(
     }
 }
 
+/// Returns a call without sources, which only reports what `destination` stores.
+pub(super) fn build_size_query(destination: ReplicaLocation) -> CatchUp {
+    CatchUp {
+        destination,
+        create: None,
+        sources: Vec::new(),
+        subscribes: false,
+        is_repair: true,
+        stores_damage: false,
+        file_size: 0,
+        priority: CopyPriority::Repair,
+        bandwidth_limit: None,
+        duration: Duration::ZERO,
+    }
+}
+
 /// Asks a replacement how much of its reservation is written. Clients' writes change that while it waits.
 fn start_size_query(
     step: &mut Step,
@@ -143,18 +165,7 @@ fn start_size_query(
     (copy.is_in_flight, copy.is_size_query, copy.next_size_query) =
         (true, true, step.now + SIZE_QUERY_BACKOFF.get_delay(copy.unchanged_size_count));
     tracker.configure.is_requested |= !is_first;
-    let call = CatchUp {
-        destination: step.cluster.get_location(replica),
-        create: None,
-        sources: Vec::new(),
-        subscribes: false,
-        is_repair: true,
-        stores_damage: false,
-        file_size: 0,
-        priority: CopyPriority::Repair,
-        bandwidth_limit: None,
-        duration: Duration::ZERO,
-    };
+    let call = build_size_query(step.cluster.get_location(replica));
     let (object, replica) = (object.id, replica.id);
     step.call_storage(call.destination.address, call, move |result| Event::CatchUp {
         object,

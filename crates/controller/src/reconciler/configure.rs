@@ -132,13 +132,16 @@ impl Reconciler {
         let mut has_work =
             self.is_proposing || !step.changes.is_empty() || self.generation.has_write_demands();
         for (object, needed_generation) in step.record.objects.iter().zip(needed_generations) {
-            let ObjectTracker { configure: state, reports, awaits_slots, is_reconfiguring, .. } =
+            let ObjectTracker { configure: state, reports, is_epoch_pending, is_reconfiguring, .. } =
                 &*self.objects[&object.id];
-            if *awaits_slots || *is_reconfiguring {
+            if *is_epoch_pending || *is_reconfiguring {
                 let members = object.list_members().map(|member| member.target);
                 targets.extend(members.filter(|&target| step.cluster.is_available(target)));
             }
-            has_work |= needed_generation.is_some() || state.call.is_some() || !reports.is_empty();
+            has_work |= *is_epoch_pending
+                || needed_generation.is_some()
+                || state.call.is_some()
+                || !reports.is_empty();
             // A call that cannot proceed delays no other file.
             if state.call.is_some() || (needed_generation.is_some() && step.now >= state.backoff.next_attempt)
             {

@@ -14,6 +14,7 @@ use stripefs_protocol::metadata::{Problem, ProblemReport, RouteFailure};
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::CallError;
 
+use super::replacement_size::awaits_object_size;
 use super::{Backoff, ObjectTracker, Reconciler, Step, WorkKind};
 
 /// Reports are repeated while their cause lasts.
@@ -267,7 +268,7 @@ impl Reconciler {
         let mut full_objects = BTreeSet::new();
         let is_admitted = self.has_waiting_request || self.admissions.is_admitted(WorkKind::Configuration);
         for object in &record.objects {
-            self.get_tracker(object).awaits_slots = false;
+            self.get_tracker(object).is_epoch_pending = false;
             if awaits_survivor_heartbeat(cluster, object) || awaits_read_only_lease(cluster, object) {
                 step.is_due(step.now + TICK_INTERVAL);
                 continue;
@@ -296,7 +297,11 @@ impl Reconciler {
                 && step.is_due(reports.backoff.next_attempt)
             {
                 if !is_admitted && object.list_members().any(|member| cluster.is_available(member.target)) {
-                    tracker.awaits_slots = true;
+                    tracker.is_epoch_pending = true;
+                    continue;
+                }
+                if awaits_object_size(step, object, &plan, &mut tracker.survivor_query) {
+                    (tracker.is_epoch_pending, step.is_unsettled) = (true, true);
                     continue;
                 }
                 tracing::debug!(file = %step.file, object = %object.id, ?failures, ?plan, "reconfiguring");

@@ -28,6 +28,7 @@ mod mailbox;
 mod migration;
 mod recode;
 mod repack;
+mod replacement_size;
 mod restripe;
 mod selection;
 mod shard_plans;
@@ -82,6 +83,10 @@ enum Event {
         object: ObjectId,
         replica: ReplicaId,
         result: CallResult<CatchUpStatus>,
+    },
+    SurvivorSize {
+        object: ObjectId,
+        stored_bytes: Option<u64>,
     },
     DamageProbe {
         object: ObjectId,
@@ -141,8 +146,9 @@ struct ObjectTracker {
     damage: damage::DamageState,
     fill: fill::FillState,
     recode: recode::ObjectRecode,
-    /// Its next epoch waits for the slots of [`WorkKind::Configuration`].
-    awaits_slots: bool,
+    survivor_query: Option<replacement_size::SurvivorQuery>,
+    /// Its next epoch waits for the slots of [`WorkKind::Configuration`], or for `survivor_query`.
+    is_epoch_pending: bool,
     /// A command that starts another epoch is planned or in flight.
     is_reconfiguring: bool,
 }
@@ -310,6 +316,7 @@ impl Reconciler {
                     self.handle_catch_up_result(cluster, object, replica, result, now);
                 }
             }
+            Event::SurvivorSize { object, stored_bytes } => self.handle_survivor_size(object, stored_bytes),
             Event::DamageProbe { object, range, is_intact } => {
                 if let Some(tracker) = self.objects.get_mut(&object) {
                     tracker.damage.record_probe(range, is_intact);
@@ -371,7 +378,7 @@ impl Reconciler {
         self.plan_damage_changes(step);
         let observation_count = step.changes.len();
         self.plan_reconfigurations(step);
-        if self.objects.values().any(|tracker| tracker.awaits_slots) {
+        if self.objects.values().any(|tracker| tracker.is_epoch_pending) {
             return;
         }
         self.request_trash_space(step);

@@ -25,9 +25,9 @@ use super::{Mailbox, Reconciler, Step, WorkKind};
 use crate::Controller;
 use crate::conditions::Condition;
 
-const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(2);
+pub(super) const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(2);
 /// After this long a plan uses the earlier size of an object whose primary does not answer.
-const MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct SpaceState {

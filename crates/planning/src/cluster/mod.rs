@@ -101,6 +101,7 @@ pub struct Target {
     pub lineage: TargetLineage,
     pub durable_counter: u64,
     pub usage: TargetUsage,
+    copied_bytes: pools::CopiedBytes,
     pub health: DiskHealth,
     pub damage: DamageState,
     pub speed: SpeedState,
@@ -326,7 +327,8 @@ impl ClusterMap {
             self.detect_silent_servers() | self.detect_stalled_disks() | self.detect_slow_targets();
         self.has_unannounced_change |= has_changed;
         self.update_outages();
-        self.pools.values_mut().for_each(Pool::advance_tick);
+        self.pools.values_mut().for_each(|pool| pool.copied_bytes.advance_tick());
+        self.targets.values_mut().for_each(|target| target.copied_bytes.advance_tick());
         self.update_pools();
     }
 
@@ -548,6 +550,7 @@ impl Target {
         Self {
             durable_counter: record.durable_counter,
             usage: record.usage,
+            copied_bytes: pools::CopiedBytes::default(),
             lineage: TargetLineage::default(),
             record,
             health: DiskHealth::Healthy,

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use stripefs_layout::TargetId;
 
 use super::{ClusterMap, Pool};
+use crate::space::TargetSpace;
 
 /// The first heartbeat after a deletion may have been sent before it, the second has the new usage, and the reply to the
 /// third has the new budgets.
@@ -16,6 +17,12 @@ pub(super) struct PendingFrees {
     retired_bytes: u64,
     /// The bytes of each deletion, with the server's heartbeat count at which its usage omits them.
     unreported: VecDeque<(u64, u64)>,
+}
+
+impl PendingFrees {
+    fn sum_bytes(&self) -> u64 {
+        self.unreported.iter().map(|&(bytes, _)| bytes).fold(self.retired_bytes, u64::saturating_add)
+    }
 }
 
 impl Pool {
@@ -43,6 +50,15 @@ impl ClusterMap {
         self.pending_frees.get(&target).map_or(0, |frees| frees.retired_bytes)
     }
 
+    /// Returns by how much the reservations of `target` exceed what it has free, or is about to free.
+    pub fn count_missing_bytes(&self, target: TargetId) -> u64 {
+        let TargetSpace { usage, reservation, .. } = self.get_space(target);
+        let pending_bytes = self.pending_frees.get(&target).map_or(0, PendingFrees::sum_bytes);
+        [usage.available_bytes, reservation.releasable_bytes, pending_bytes]
+            .into_iter()
+            .fold(reservation.unwritten_bytes, u64::saturating_sub)
+    }
+
     /// `bytes` is the result of [`Self::get_retired_bytes`] from before the deletion listed its replicas.
     pub fn record_deletion(&mut self, target: TargetId, bytes: u64) {
         let report_count = self.get_server(target).heartbeat_count + REPORT_HEARTBEAT_COUNT;
@@ -64,11 +80,7 @@ impl ClusterMap {
             frees
                 .unreported
                 .retain(|&(_, report_count)| is_reachable && server.heartbeat_count < report_count);
-            let bytes = frees
-                .unreported
-                .iter()
-                .map(|&(bytes, _)| bytes)
-                .fold(frees.retired_bytes, u64::saturating_add);
+            let bytes = frees.sum_bytes();
             if let Some(pool) = self.pools.get_mut(&server.record.pool).filter(|_| is_reachable) {
                 pool.pending_free_bytes = pool.pending_free_bytes.saturating_add(bytes);
             }

@@ -6,12 +6,31 @@ use stripefs_controller_state::record::rebalance::scale_bytes;
 use stripefs_layout::TargetId;
 use stripefs_protocol::metadata::ServerState;
 
-use super::ClusterMap;
+use super::{ClusterMap, Target};
 use crate::capacity::{PoolCoding, RebuildCodes};
-use crate::space::{PoolMember, PoolSpace, Reservations, TargetSpace};
+use crate::space::{PoolMember, PoolSpace, Reservation, Reservations, TargetSpace};
 
 /// Two heartbeats, after which the reported usage reflects a copy.
 pub const USAGE_DELAY_TICKS: u64 = 6;
+
+/// What copies have written in each of the last ticks. It is no longer reserved, and may not be reported yet.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct CopiedBytes([u64; USAGE_DELAY_TICKS as usize]);
+
+impl CopiedBytes {
+    fn record_change(&mut self, old: Reservation, new: Reservation) {
+        self.0[0] = self.0[0].saturating_add(old.unwritten_bytes.saturating_sub(new.unwritten_bytes));
+    }
+
+    fn sum_bytes(&self) -> u64 {
+        self.0.into_iter().fold(0, u64::saturating_add)
+    }
+
+    pub(super) fn advance_tick(&mut self) {
+        self.0.rotate_right(1);
+        self.0[0] = 0;
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pool {
@@ -23,18 +42,12 @@ pub struct Pool {
     limit_tick: Option<u64>,
     /// Deleted, or about to be, but still part of the reported usage.
     pub(super) pending_free_bytes: u64,
-    /// What copies have written in each of the last ticks. It is no longer reserved, and may not be reported yet.
-    copied_bytes: [u64; USAGE_DELAY_TICKS as usize],
+    pub(super) copied_bytes: CopiedBytes,
 }
 
 impl Pool {
     pub fn get_unreported_bytes(&self) -> u64 {
-        self.copied_bytes.into_iter().fold(0, u64::saturating_add)
-    }
-
-    pub(super) fn advance_tick(&mut self) {
-        self.copied_bytes.rotate_right(1);
-        self.copied_bytes[0] = 0;
+        self.copied_bytes.sum_bytes()
     }
 
     /// Returns the data of large writes that the empty pool offers.
@@ -135,16 +148,16 @@ impl ClusterMap {
         let (old_sums, new_sums) = (self.sum_by_pool(previous), self.sum_by_pool(current));
         for (name, pool) in &mut self.pools {
             let [old, new] = [&old_sums, &new_sums].map(|sums| sums.get(name).copied().unwrap_or_default());
-            let copied_bytes = old.unwritten_bytes.saturating_sub(new.unwritten_bytes);
-            pool.copied_bytes[0] = pool.copied_bytes[0].saturating_add(copied_bytes);
+            pool.copied_bytes.record_change(old, new);
             pool.space.change_demand(
                 new.unwritten_bytes.saturating_add(old.releasable_bytes),
                 old.unwritten_bytes.saturating_add(new.releasable_bytes),
             );
         }
-        // A replica stops being releasable when it is retired, and the reported usage still includes it then.
         for (target, old) in previous.list_reservations() {
             let new = current.get_reservation(target);
+            self.targets.entry(target).and_modify(|target| target.copied_bytes.record_change(old, new));
+            // A replica stops being releasable when it is retired, and the reported usage still includes it then.
             self.add_retired_bytes(target, old.releasable_bytes.saturating_sub(new.releasable_bytes));
         }
     }
@@ -157,8 +170,10 @@ impl ClusterMap {
     }
 
     pub fn get_space(&self, target: TargetId) -> TargetSpace {
+        let Target { usage, copied_bytes, .. } = self.get_target(target);
         TargetSpace {
-            usage: self.get_target(target).usage,
+            usage: *usage,
+            unreported_bytes: copied_bytes.sum_bytes(),
             reservation: self.reservations.get_reservation(target),
         }
     }

@@ -309,7 +309,13 @@ async fn a_nearly_full_cluster_takes_overwrites_and_repairs_itself_after_the_los
             write_records(&files[index], size).await.unwrap();
         }
         sleep_seconds(10).await;
-        assert_eq!(setup.list_stop_blockers(0).await, [], "{file_count} files of {stripe_count} stripes");
+        // An object of server 0 has two other servers to go to. If both lack space, its replacement needs a move.
+        let object_bytes = size / u64::from(stripe_count);
+        let lacks_space = |stored_bytes: &&u64| **stored_bytes + object_bytes > 63 * MIB;
+        let may_need_move = setup.list_stored_bytes()[1..].iter().filter(lacks_space).count() >= 2;
+        let mut blockers = setup.list_stop_blockers(0).await;
+        blockers.retain(|blocker| !may_need_move || *blocker != StopBlocker::NoSpace);
+        assert_eq!(blockers, [], "{file_count} files of {stripe_count} stripes");
         setup.stop_server(0).await;
         for delay_seconds in [0, 400] {
             sleep_seconds(delay_seconds).await;
@@ -323,27 +329,31 @@ async fn a_nearly_full_cluster_takes_overwrites_and_repairs_itself_after_the_los
     }
 }
 
-/// Its assertion shows a known issue.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "error: NoSpace")]
-async fn overwrites_succeed_just_after_an_approved_stop_in_every_placement() {
-    for placement_seed in 1..=40 {
-        let mut options = stripefs_metadata::MetadataOptions::default();
-        options.controller.placement_seed = Some(placement_seed);
-        let setup = Setup::start_with_options([64; 4], 0, options).await;
-        let (size, mut files) = (55 * RECORD_BYTES, Vec::new());
-        for index in 0..6 {
-            files.push(setup.create_file(&format!("file-{index}"), 1, &[]).await);
-            write_records(&files[index], size).await.unwrap();
-        }
-        sleep_seconds(10).await;
-        if setup.list_stop_blockers(0).await.is_empty() {
-            setup.stop_server(0).await;
-            for file in &files {
-                assert_eq!(write_records(file, size).await, Ok(()), "placement_seed={placement_seed}");
-            }
-        }
+/// Has its own runtime, because a cluster's tasks run until that ends.
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn check_overwrites_after_stop(placement_seed: u64) {
+    let mut options = stripefs_metadata::MetadataOptions::default();
+    options.controller.placement_seed = Some(placement_seed);
+    let setup = Setup::start_with_options([64; 4], 0, options).await;
+    let (size, mut files) = (55 * RECORD_BYTES, Vec::new());
+    for index in 0..6 {
+        files.push(setup.create_file(&format!("file-{index}"), 1, &[]).await);
+        write_records(&files[index], size).await.unwrap();
     }
+    sleep_seconds(10).await;
+    if setup.list_stop_blockers(0).await.is_empty() {
+        setup.stop_server(0).await;
+        for file in &files {
+            assert_eq!(write_records(file, size).await, Ok(()), "placement_seed={placement_seed}");
+        }
+        sleep_seconds(400).await;
+        assert_eq!(setup.count_degraded_objects().await, 0, "placement_seed={placement_seed}");
+    }
+}
+
+#[test]
+fn overwrites_succeed_just_after_an_approved_stop_in_every_placement() {
+    (1..=40).for_each(check_overwrites_after_stop);
 }
 
 #[tokio::test(start_paused = true)]
@@ -356,6 +366,24 @@ async fn a_stop_is_refused_if_no_other_server_can_take_an_object() {
     write_records(&file, 24 * MIB).await.unwrap();
     sleep_seconds(1).await;
     assert_eq!(setup.list_stop_blockers(0).await, [StopBlocker::NoSpace]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_is_approved_only_if_the_rebuild_of_whole_objects_ends() {
+    let mut approved_count = 0;
+    for (file_count, size_mib) in [(6, 14), (6, 15), (7, 13), (10, 8), (11, 8), (12, 8), (17, 5), (19, 5)] {
+        let setup = Setup::start([64; 4]).await;
+        setup.write_files(file_count, 1, size_mib * MIB).await;
+        let blockers = setup.list_stop_blockers(0).await;
+        assert!(blockers.iter().all(|blocker| *blocker == StopBlocker::NoSpace), "{blockers:?}");
+        if blockers.is_empty() {
+            approved_count += 1;
+            setup.stop_server(0).await;
+            sleep_seconds(400).await;
+            assert_eq!(setup.count_degraded_objects().await, 0, "{file_count} files of {size_mib} MiB");
+        }
+    }
+    assert!(approved_count >= 2, "{approved_count}");
 }
 
 #[tokio::test(start_paused = true)]
