@@ -3,7 +3,9 @@ use stripefs_layout::{GIB, ReplicaId, TargetId};
 use stripefs_protocol::metadata::{PlanRebalance, TargetPlan, TargetUsage};
 
 use super::fixture::Fixture;
-use crate::balance::{plan_balance, plan_low_space_rebalance};
+use crate::balance::{plan_balance, plan_low_space_rebalance, plan_reservation_moves};
+use crate::cluster::USAGE_DELAY_TICKS;
+use crate::space::Reservations;
 
 /// Each target is its capacity, its stored and its available GiB.
 fn create_fixture(targets: &[[u64; 3]]) -> Fixture {
@@ -60,4 +62,33 @@ fn selected_replicas_are_evenly_spaced_and_never_overshoot() {
     assert_eq!(select_indexes(&[1; 8]), [1, 5]);
     assert_eq!(select_indexes(&[6, 1, 1]), [1, 2]);
     assert_eq!(select_indexes(&[8]), []);
+}
+
+#[test]
+fn the_first_replicas_leave_a_target_whose_reservations_exceed_its_space() {
+    let mut cluster = create_fixture(&[[100, 90, 10], [100, 60, 40]]).cluster;
+    let mut reserve_space = |size| {
+        let mut reservations = Reservations::default();
+        reservations.add_unwritten_bytes(TargetId(0), size * GIB);
+        cluster.replace_reservations(&Reservations::default(), &reservations);
+        plan_reservation_moves(&cluster)
+    };
+    assert_eq!(reserve_space(10), Quotas::default());
+    let mut quotas = reserve_space(1);
+    assert_eq!(Vec::from_iter(quotas.destinations), [(TargetId(1), 39 * GIB)]);
+    let source = quotas.sources.get_mut(&TargetId(0)).unwrap();
+    assert!(source.consider_replica(ReplicaId(1), 30 * GIB));
+    source.select_replica(30 * GIB);
+    assert!(!source.consider_replica(ReplicaId(2), GIB));
+}
+
+#[test]
+fn copied_bytes_occupy_their_target_until_heartbeats_can_have_reported_them() {
+    let (mut fixture, mut reservations) = (create_fixture(&[[100, 60, 40]]), Reservations::default());
+    reservations.add_unwritten_bytes(TargetId(0), 30 * GIB);
+    fixture.cluster.replace_reservations(&Reservations::default(), &reservations);
+    fixture.cluster.replace_reservations(&reservations, &Reservations::default());
+    assert_eq!(fixture.cluster.get_space(TargetId(0)).get_copy_limit(), 9 * GIB);
+    (0..USAGE_DELAY_TICKS).for_each(|_| fixture.cluster.advance_tick());
+    assert_eq!(fixture.cluster.get_space(TargetId(0)).get_copy_limit(), 39 * GIB);
 }

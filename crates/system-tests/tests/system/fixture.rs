@@ -378,6 +378,12 @@ impl Cluster {
         drop(self.disconnect_server(address));
     }
 
+    /// Breaks the reference cycles between the nodes and their links, so that the end of the runtime frees the disks.
+    pub fn stop_all_nodes(&self) {
+        let services = std::mem::take(&mut *self.services.lock());
+        drop(services);
+    }
+
     /// Like [`Self::disconnect_server`], but the server's own calls still work.
     pub fn block_port(&self, address: SocketAddr, only_for_leader: bool) -> Box<dyn FnOnce()> {
         let service = self.services.lock()[&address].clone();

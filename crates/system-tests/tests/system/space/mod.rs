@@ -349,11 +349,27 @@ async fn check_overwrites_after_stop(placement_seed: u64) {
         sleep_seconds(400).await;
         assert_eq!(setup.count_degraded_objects().await, 0, "placement_seed={placement_seed}");
     }
+    setup.cluster.stop_all_nodes();
 }
 
 #[test]
 fn overwrites_succeed_just_after_an_approved_stop_in_every_placement() {
     (1..=40).for_each(check_overwrites_after_stop);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_replacement_of_an_open_file_has_space_for_its_object() {
+    let setup = Setup::start([64, 64, 0, 64]).await;
+    // Without the object's size, the failover would prefer the listed server 2.
+    let file = setup.create_file("file", 1, &[0, 1, 2]).await;
+    write_records(&file, 8 * MIB).await.unwrap();
+    setup.set_capacities([64, 64, 4, 64]).await;
+    sleep_seconds(10).await;
+    setup.stop_server(0).await;
+    write_records(&file, RECORD_BYTES).await.unwrap();
+    sleep_seconds(5).await;
+    // A move of the replacement would have started the rebuild.
+    assert_eq!(setup.list_stored_bytes()[2..], [0, RECORD_BYTES]);
 }
 
 #[tokio::test(start_paused = true)]
