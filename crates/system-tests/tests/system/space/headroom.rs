@@ -191,8 +191,9 @@ async fn a_running_drain_leaves_the_size_of_its_pool_unchanged() {
     assert_eq!(setup.client.get_capacity().await.unwrap().total_bytes, expected_bytes);
 }
 
-#[tokio::test(start_paused = true)]
-async fn other_replicas_move_if_a_replacement_fits_on_no_target() {
+/// Returns open files and their size. After a stop of server 0, three objects need a replica on the last two servers, each
+/// of which has space for one.
+async fn fill_pairs_of_servers() -> (Setup, Vec<Arc<File>>, u64) {
     let (setup, size, mut files) = (Setup::start([64; 4]).await, 55 * RECORD_BYTES, Vec::new());
     for (index, capacities) in [[64, 64, 0, 0], [0, 0, 64, 64]].into_iter().cycle().take(6).enumerate() {
         setup.set_capacities(capacities).await;
@@ -205,7 +206,25 @@ async fn other_replicas_move_if_a_replacement_fits_on_no_target() {
     }
     sleep_seconds(10).await;
     assert_eq!(setup.list_stop_blockers(0).await, []);
-    // Three objects need a replica on the last two servers, each of which has space for one.
+    (setup, files, size)
+}
+
+/// Its assertion shows a known issue. The pause stands for a move that is slower than the overwrites.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "error: NoSpace")]
+async fn overwrites_succeed_before_other_replicas_have_moved() {
+    let (setup, files, size) = fill_pairs_of_servers().await;
+    let pause = |id| stripefs_protocol::metadata::PauseMigrations { id, ids: None, is_paused: true };
+    setup.client.get_administration().call_with_id(pause).await.unwrap();
+    setup.stop_server(0).await;
+    for file in &files {
+        assert_eq!(write_records(file, size).await, Ok(()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_replicas_move_if_a_replacement_fits_on_no_target() {
+    let (setup, files, size) = fill_pairs_of_servers().await;
     setup.stop_server(0).await;
     sleep_seconds(400).await;
     for file in &files {
