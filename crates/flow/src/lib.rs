@@ -5,6 +5,7 @@
 
 mod adaptive_timeout;
 mod backoff;
+mod base_probe;
 mod class;
 mod class_pacer;
 mod credit_pool;

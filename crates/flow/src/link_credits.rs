@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, GIB, KIB, MIB};
 use stripefs_runtime::Runtime;
 
+use crate::base_probe::BaseProbe;
 use crate::credit_pool::Sample;
 use crate::{Credit, CreditPool, Flow, MAX_SMALL_BYTES, Window};
 
@@ -54,9 +55,17 @@ struct Timing {
     base_time: Option<Duration>,
     /// Includes the servers' time.
     mean_duration: Duration,
+    /// Only the path to all peers uses it.
+    probe: BaseProbe,
 }
 
 impl Timing {
+    /// Finds the rises of the base time that are below [`QueueTarget::min_base_increase`].
+    fn probe_base_time(&mut self, network_time: Duration, now: BootTime) {
+        let max_time = self.base_time.unwrap_or(network_time) + TOTAL_TARGET.delay;
+        self.base_time = self.probe.record_transfer(network_time, max_time, now).or(self.base_time);
+    }
+
     fn get_credit_lifetime(&self) -> Duration {
         (self.mean_duration * CREDIT_LIFETIME_FACTOR).max(MIN_CREDIT_LIFETIME)
     }
@@ -146,7 +155,9 @@ impl LinkCredit {
 
     /// `network_time` is that of the request and its reply together.
     pub fn complete_transfer(self, network_time: Duration) {
-        let duration = self.runtime.get_boot_time() - self.start_time;
+        let (now, [_, total]) = (self.runtime.get_boot_time(), &self.credits);
+        total.path.timing.lock().probe_base_time(network_time, now);
+        let duration = now - self.start_time;
         self.credits.into_iter().for_each(|credit| credit.complete_transfer(network_time, duration));
     }
 }
@@ -179,11 +190,17 @@ impl LinkCredits {
         let (runtime, total) = (self.runtime.clone(), self.total.clone());
         self.get_peer(address).admit_transfer(flow, size, move |peer_credit| {
             total.admit_transfer(flow, size, move |total_credit| {
-                start(LinkCredit {
-                    credits: [peer_credit, total_credit],
-                    start_time: runtime.get_boot_time(),
-                    runtime,
-                })
+                let (now, pause_end) =
+                    (runtime.get_boot_time(), total_credit.path.timing.lock().probe.pause_end);
+                let start_time = pause_end.map_or(now, |time| time.max(now));
+                let credit = LinkCredit { credits: [peer_credit, total_credit], start_time, runtime };
+                if start_time == now {
+                    return start(credit);
+                }
+                credit.runtime.clone().spawn(async move {
+                    credit.runtime.sleep(start_time - now).await;
+                    start(credit)
+                });
             })
         });
     }
@@ -334,6 +351,8 @@ mod tests {
         for (before, after) in [
             (distant, distant),
             (fast_link, distant),
+            (fast_link, Conditions { round_trip: Duration::from_millis(20), ..fast_link }),
+            (fast_link, Conditions { round_trip: Duration::from_millis(45), ..fast_link }),
             (large_records, large_records),
             (fast_link, Conditions { server_time: Duration::from_millis(200), ..fast_link }),
         ] {
