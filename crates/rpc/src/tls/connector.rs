@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{BoxFuture, select_all};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
@@ -40,6 +41,8 @@ const CONNECT_DELAYS: [Duration; 2] = [Duration::from_millis(300), Duration::fro
 /// Calls fail after each `SILENCE_TIMEOUT` of a handshake, but the handshake continues for this many.
 /// Otherwise a server with a backlog of handshakes would only ever complete abandoned ones.
 const HANDSHAKE_TIMEOUT_COUNT: usize = 4;
+/// Fills a jumbo frame. A path with a wrong MTU passes small packets, and would otherwise be taken for a congested one.
+static PING_PADDING: [u8; 9000] = [0; _];
 
 #[derive(Clone, Copy, Debug)]
 pub struct TransportOptions {
@@ -239,9 +242,10 @@ impl TlsTransport {
     }
 
     /// Asks for a keepalive on the control connection, and returns the number of packets that have arrived on it.
-    fn ping_peer(&self, address: SocketAddr) -> u64 {
+    fn ping_peer(&self, address: SocketAddr, is_padded: bool) -> u64 {
+        let header = Bytes::from_static(if is_padded { &PING_PADDING } else { &[] });
         let channel = self.use_channel(address, Lane::Control, |channel| {
-            channel.queue_frame(Kind::Ping, 0, Frame::default(), None)
+            channel.queue_frame(Kind::Ping, 0, Frame { header, attachments: Vec::new() }, None)
         });
         channel.outbox.start_writing();
         channel.received_packet_count.load(Ordering::Relaxed)
@@ -322,8 +326,12 @@ impl Shared {
     async fn run_channel(self: Arc<Self>, channel: Arc<Channel>, lane: Lane) {
         loop {
             let (progress, _socket_guard) = (Arc::new(Progress::default()), SocketGuard::new());
-            let ping_peer = || {
-                if lane == Lane::Control { 0 } else { TlsTransport(self.clone()).ping_peer(channel.address) }
+            let ping_peer = |is_padded| {
+                if lane == Lane::Control {
+                    0
+                } else {
+                    TlsTransport(self.clone()).ping_peer(channel.address, is_padded)
+                }
             };
             let connection = Box::pin(self.connect(&channel, &progress)).await;
             let record_name = |(_, name): &(_, Arc<str>)| {
@@ -370,7 +378,7 @@ impl Shared {
         let mut stream = tokio::select! {
             biased;
             stream = connect_socket(channel.address) => stream?,
-            _ = wait_for_silence(progress, is_expected, || 0) => return Err(create_silence_error()),
+            _ = wait_for_silence(progress, is_expected, |_| 0) => return Err(create_silence_error()),
         };
         if self.is_server {
             stream.write_u8(SERVER_MARKER).await?;
@@ -380,7 +388,7 @@ impl Shared {
             tokio::select! {
                 biased;
                 stream = &mut handshake => return stream,
-                _ = wait_for_silence(progress, is_expected, || 0) => {}
+                _ = wait_for_silence(progress, is_expected, |_| 0) => {}
             }
             channel.fail_calls(&convert_connect_error(channel.address, &create_silence_error()));
         }
@@ -448,7 +456,7 @@ impl Channel {
         (reader, writer): TlsStream,
         progress: &Progress,
         Shared { options, bulk_queue, .. }: &Shared,
-        ping_peer: impl Fn() -> u64,
+        ping_peer: impl Fn(bool) -> u64,
     ) -> Result<(), RpcError> {
         let result = tokio::select! {
             Err(error) = self.receive_replies(reader, bulk_queue) => Err(error),
@@ -508,7 +516,7 @@ impl Channel {
         &self,
         progress: &Progress,
         idle_timeout: Duration,
-        ping_peer: impl Fn() -> u64,
+        ping_peer: impl Fn(bool) -> u64,
     ) -> io::Result<()> {
         loop {
             if wait_for_silence(progress, || self.check_calls(), &ping_peer).await {
@@ -557,11 +565,11 @@ async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
 /// Returns `true` once nothing has arrived for `SILENCE_TIMEOUT`, or `false` once nothing is expected.
 ///
 /// `ping_peer` returns the number of packets from the peer on another connection. While that rises, the timeout is
-/// `CONGESTION_TIMEOUT`.
+/// `CONGESTION_TIMEOUT`. Only its first call pads the ping, since the later ones cannot pass that.
 async fn wait_for_silence(
     progress: &Progress,
     is_busy: impl Fn() -> bool,
-    ping_peer: impl Fn() -> u64,
+    ping_peer: impl Fn(bool) -> u64,
 ) -> bool {
     let mut ticker = create_ticker(TICK_INTERVAL);
     let (mut silent_tick_count, mut timeout_ticks, mut packet_count) =
@@ -569,7 +577,7 @@ async fn wait_for_silence(
     progress.received.take();
     while is_busy() {
         if silent_tick_count >= count_ticks(SILENCE_TIMEOUT / 2) {
-            let new_count = ping_peer();
+            let new_count = ping_peer(packet_count.is_none());
             if packet_count.replace(new_count).is_some_and(|count| count < new_count) {
                 timeout_ticks =
                     (silent_tick_count + count_ticks(SILENCE_TIMEOUT)).min(count_ticks(CONGESTION_TIMEOUT));

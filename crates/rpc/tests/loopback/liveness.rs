@@ -47,6 +47,23 @@ async fn a_stalled_data_connection_to_a_live_peer_fails_later() {
 }
 
 #[tokio::test]
+async fn a_path_that_drops_large_packets_passes_no_ping() {
+    let server = Server::start();
+    let options =
+        stripefs_rpc::TransportOptions { idle_timeout: Duration::from_secs(3600), ..Default::default() };
+    let transport = stripefs_rpc::TlsTransport::with_options(
+        &server.issue_credential(stripefs_rpc::Role::Client),
+        options,
+    );
+    let proxy = Proxy::start(server.address).await;
+    proxy.set_state(LinkState::WrongMtu);
+    let result = transport.call_frame(proxy.address, Lane::Data(0), create_frame(0, &[512 << 10])).await;
+    assert!(matches!(result, Err(RpcError::ConnectionLost { .. })));
+    // Only a connection without an answer to its pings is closed before the idle timeout.
+    wait_until(|| transport.get_connection_count() == 0).await;
+}
+
+#[tokio::test]
 async fn a_silent_peer_fails_calls_and_handshakes_until_it_returns() {
     let mut server = Server::start();
     let (proxy, transport) = (Proxy::start(server.address).await, server.create_transport());
@@ -159,7 +176,7 @@ async fn a_reply_tells_how_long_the_service_held_the_call() {
     tokio::time::sleep(Duration::from_millis(300)).await;
     call.responder.unwrap().respond_with_frame(call.frame);
     reply.await.unwrap();
-    let ReplyTiming { queue_time, hold_time } = ReplyTiming::take_last().unwrap();
+    let ReplyTiming { queue_time, hold_time } = ReplyTiming::get_last().unwrap();
     // Each time is rounded to milliseconds.
     let rounding = Duration::from_millis(4);
     assert!(hold_time + rounding >= Duration::from_millis(300), "{hold_time:?}");

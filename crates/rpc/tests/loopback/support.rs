@@ -89,6 +89,9 @@ pub async fn wait_until(mut condition: impl FnMut() -> bool) {
     tokio::time::timeout(Duration::from_secs(30), poll).await.expect("the condition stayed false");
 }
 
+/// Passes a handshake.
+const MTU: usize = 4096;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LinkState {
     Normal,
@@ -97,6 +100,8 @@ pub enum LinkState {
     Stalled,
     /// Stalls each connection at its next full buffer.
     Congested,
+    /// Stalls each connection at its next read of over [`MTU`] bytes.
+    WrongMtu,
 }
 
 /// A TCP proxy that imitates a saturated link or a paused server.
@@ -141,6 +146,9 @@ async fn forward_bytes(
 ) -> anyhow::Result<()> {
     let mut buffer = vec![0; 16 << 10];
     while let length @ 1.. = source.read(&mut buffer).await? {
+        if length > MTU {
+            state.wait_for(|state| *state != LinkState::WrongMtu).await?;
+        }
         if length == buffer.len() {
             state.wait_for(|state| *state != LinkState::Congested).await?;
         }
