@@ -136,9 +136,9 @@ fn trace_reply(address: SocketAddr, mut reply: Reply) -> Reply {
         if SCOPE.with_borrow(Option::is_none) {
             wait = Wait(None);
         }
-        ReplyTiming::take_last();
+        ReplyTiming::clear_last();
         let result = ready!(reply.as_mut().poll(context));
-        if let (Some((trace, _)), Some(timing)) = (&wait.0, ReplyTiming::take_last()) {
+        if let (Some((trace, _)), Some(timing)) = (&wait.0, ReplyTiming::get_last()) {
             trace.lock().record_reply(address, timing);
         }
         wait = Wait(None);

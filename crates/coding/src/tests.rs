@@ -10,7 +10,7 @@ use stripefs_protocol::coding::*;
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::storage::{StorageError, StorageRequest};
 use stripefs_protocol::{Frame, Payload};
-use stripefs_rpc::RpcError;
+use stripefs_rpc::{ReplyTiming, RpcError};
 use stripefs_runtime::VirtualEnvironment;
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +18,7 @@ use super::*;
 
 const FRAGMENT_LENGTH: usize = 1000;
 const LATENCY: Duration = Duration::from_millis(5);
+const LINK_WAIT: Duration = Duration::from_millis(2);
 const STALL: Duration = Duration::from_secs(600);
 
 pub(crate) fn create_data(length: usize) -> Bytes {
@@ -30,6 +31,7 @@ pub(crate) fn create_data(length: usize) -> Bytes {
 struct TargetState {
     fragments: BTreeMap<FragmentKey, Bytes>,
     put_count: usize,
+    flows: Vec<Flow>,
     is_down: bool,
     fence: Generation,
     extra_delay: Duration,
@@ -76,6 +78,17 @@ impl Transport for Network {
             sleep(delay).await;
             reply
         })
+    }
+
+    fn transfer_frame(
+        &self,
+        address: SocketAddr,
+        transfer: Transfer,
+        request: Frame,
+    ) -> BoxFuture<'static, Result<Frame, RpcError>> {
+        self.0.lock().entry(TargetId(address.port().into())).or_default().flows.push(transfer.flow);
+        let timing = ReplyTiming { queue_time: LINK_WAIT, hold_time: Duration::ZERO };
+        Box::pin(self.call_frame(address, transfer.lane, request).inspect_ok(move |_| timing.set_last()))
     }
 
     fn send_frame(&self, _: SocketAddr, _: Lane, _: Frame) {}
@@ -233,6 +246,24 @@ async fn a_write_avoids_a_failed_or_stalled_shard_and_never_has_fewer_fragments(
         }
         assert!(start_time.elapsed() < STALL / 100);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_fragment_has_another_flow_and_a_codeword_knows_its_link_wait() {
+    let (fixture, mut codeword) = (Fixture::new(2, 1, 1), None);
+    let data = create_data(2 * FRAGMENT_LENGTH);
+    let store = fixture.client.store_data(fixture.get_access(), Generation(1), &data, &mut codeword);
+    let shards = list_shards(&store.await.unwrap());
+    assert_eq!(codeword.as_ref().unwrap().get_mean_link_wait(), LINK_WAIT);
+    let mut groups = fixture.groups.clone();
+    groups[0].shards.iter_mut().find(|route| route.shard == shards[0]).unwrap().is_lost = true;
+    let access = ShardAccess { groups: &groups, ..fixture.get_access() };
+    fixture.client.store_data(access, Generation(1), &data, &mut codeword).await.unwrap();
+    let targets = fixture.network.0.lock();
+    let mut clients: Vec<_> =
+        targets.values().flat_map(|target| &target.flows).map(|flow| flow.client).collect();
+    clients.sort();
+    assert_eq!(clients, [0, 0, 0, 1]);
 }
 
 #[tokio::test(start_paused = true)]

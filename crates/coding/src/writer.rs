@@ -17,7 +17,7 @@ use stripefs_protocol::coding::{
 };
 use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::storage::StorageError;
-use stripefs_rpc::{CallError, Lane};
+use stripefs_rpc::{CallError, Lane, ReplyTiming};
 
 use crate::codec::encode_fragments;
 use crate::load::{Direction, FREE_TIMEOUT, PendingTransfer, Rank, SPEED_CHECK_INTERVAL};
@@ -45,9 +45,17 @@ pub struct Codeword {
     /// The last stamp that a shard has refused as below its fence.
     fenced_stamp: Option<Generation>,
     was_sent: bool,
+    /// Another codeword of the same data has failed.
+    is_replacement: bool,
+    /// The sum of the times for which the stored fragments have waited in this process.
+    link_wait: Duration,
 }
 
 impl Codeword {
+    pub fn get_mean_link_wait(&self) -> Duration {
+        self.link_wait / self.fragments.len() as u32
+    }
+
     /// Returns whether the layout has a generation after `stamp`, which would refuse an inline write too.
     pub fn is_fenced(&self, stamp: Generation) -> bool {
         self.fenced_stamp == Some(stamp)
@@ -223,6 +231,8 @@ impl ShardClient {
             typical_latency: None,
             fenced_stamp: None,
             was_sent: false,
+            is_replacement: !failed_codes.is_empty(),
+            link_wait: Duration::ZERO,
         })
     }
 
@@ -266,6 +276,7 @@ impl ShardClient {
             return None;
         }
         let fragment_size = codeword.fragments[0].data.len() as u64;
+        let mut is_repeated = codeword.was_sent || codeword.is_replacement;
         if std::mem::replace(&mut codeword.was_sent, true) {
             self.credits.record_resend(missing.len() as u64 * fragment_size);
         }
@@ -295,9 +306,11 @@ impl ShardClient {
                 let key =
                     FragmentKey { object: codeword.object, codeword: codeword.id, index: index as u8, stamp };
                 let data = codeword.fragments[index].clone();
-                let put = self.put_fragment(access, (group, route), key, data, is_withdrawn.clone());
+                let put =
+                    self.put_fragment(access, (group, route), (key, data), is_repeated, is_withdrawn.clone());
                 calls.push(async move { (index, route.shard, put.await) });
             }
+            is_repeated = true;
             let stored_count = codeword.placements.iter().flatten().count();
             if stored_count == codeword.placements.len() {
                 return codeword.get_slice();
@@ -347,7 +360,8 @@ impl ShardClient {
                     }
                     if codeword.placements[index].is_some() {
                         continue;
-                    } else if result.is_ok() {
+                    } else if let Ok(link_wait) = result {
+                        codeword.link_wait += link_wait;
                         let checksum = codeword.fragments[index].checksum;
                         codeword.placements[index] = Some(FragmentPlacement { shard, stamp, checksum });
                     } else if running.iter().all(|(other, route)| *other != index || late_shards.contains(&route.shard)) {
@@ -401,15 +415,15 @@ impl ShardClient {
         _ = self.runtime.run_with_timeout(MAX_HEDGE_DELAY, join_all(calls)).await;
     }
 
-    /// Queues the fragment before it returns. The result is ready once the fragment is durable.
+    /// Queues the fragment before it returns. Once the fragment is durable, the result is its wait for the link.
     fn put_fragment(
         &self,
         access: ShardAccess,
         (group, route): (&CodingGroup, &ShardRoute),
-        key: FragmentKey,
-        data: Payload,
+        (key, data): (FragmentKey, Payload),
+        is_repeated: bool,
         is_withdrawn: Arc<AtomicBool>,
-    ) -> impl Future<Output = Result<(), CallError<StorageError>>> + use<'_> {
+    ) -> impl Future<Output = Result<Duration, CallError<StorageError>>> + use<'_> {
         let (location, size) = (route.location, data.data.len() as u64);
         let mut transfer = PendingTransfer::new(self, location.target, Direction::Write, size);
         transfer.is_withdrawn = Some(is_withdrawn);
@@ -422,11 +436,14 @@ impl ShardClient {
             key,
             data,
         };
-        let options = access.describe_transfer(location.target, 0);
+        let mut options = access.describe_transfer(location.target, 0);
+        // A flow of its own keeps a repetition from waiting for the link a second time.
+        options.flow.client = u64::from(is_repeated);
         let reply = self.transport.transfer_data(location.address, options, call);
         let reply = transfer.track_reply(reply);
         async move {
             let result = reply.await;
+            let link_wait = ReplyTiming::get_last().map_or(Duration::ZERO, |timing| timing.queue_time);
             let (mut loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
             match result {
                 Ok(report) => {
@@ -440,7 +457,7 @@ impl ShardClient {
                 Err(CallError::Service(StorageError::NoSpace)) => loads.record_no_space(location.target, now),
                 Err(_) => loads.record_failure(location.target, now),
             }
-            result.map(drop)
+            result.map(|_| link_wait)
         }
     }
 }

@@ -239,6 +239,19 @@ impl Credit {
         self.start_time = Some(self.pool.runtime.get_boot_time());
     }
 
+    /// Like [`Self::complete_request`], but the request counts as having taken at least `min_latency`.
+    pub(crate) fn complete_with_latency(mut self, min_latency: Duration) {
+        let Some(start_time) = self.start_time else { return };
+        let (latency, sample) = (self.pool.runtime.get_boot_time() - start_time, self.take_sample());
+        let mut state = self.pool.state.lock();
+        let Account { window, used_bytes, .. } = &mut state.account;
+        // The bytes in flight are too many, so the unused part of the window need not shrink step by step.
+        if min_latency > window.target_latency {
+            window.size = window.size.min(sample.in_flight_bytes.max(*used_bytes)).max(window.min_size);
+        }
+        window.record_completion(sample.size, sample.in_flight_bytes, latency.max(min_latency));
+    }
+
     /// Returns the credit of a request that the resource has served. Any other request can only shrink the window.
     pub fn complete_request(mut self) {
         self.is_complete = true;

@@ -26,6 +26,10 @@ const TOTAL_WINDOW: Window = Window {
     target_latency: Duration::from_secs(1),
 };
 
+/// How long a codeword's fragments should wait for their links. They are bound to their shards by then, so the rest of the
+/// backlog waits before that choice, in order of arrival. See `journal/fault-stalls.md`.
+const TARGET_LINK_WAIT: Duration = Duration::from_millis(200);
+
 struct Server {
     pool: Arc<CreditPool>,
     /// Of each file that has a request waiting or in flight.
@@ -108,6 +112,13 @@ impl SendCredits {
         self.total.force_credit(flow.class, size)
     }
 
+    /// Returns the `credit` of a stored codeword, whose fragments have waited for their links for `link_wait` on average.
+    pub fn complete_codeword(&self, credit: Credit, link_wait: Duration) {
+        credit.complete_with_latency(
+            TOTAL_WINDOW.target_latency.mul_f64(link_wait.div_duration_f64(TARGET_LINK_WAIT)),
+        );
+    }
+
     /// Counts file data that is sent a second time.
     pub fn record_resend(&self, size: u64) {
         self.resent_bytes.fetch_add(size, Ordering::Relaxed);
@@ -134,5 +145,48 @@ impl SendCredits {
                 queue_age: sum.queue_age.max(usage.queue_age),
             },
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_runtime::VirtualEnvironment;
+    use tokio::time::{Instant, sleep, sleep_until};
+
+    use super::*;
+
+    /// Returns the longest wait for the link and the number of codewords, from 5 to 10 s after the link has slowed down.
+    async fn measure_codewords(transfer_time: Duration, disk_time: Duration) -> (Duration, usize) {
+        let credits = Arc::new(SendCredits::new(Runtime::new(VirtualEnvironment::new())));
+        let (start_time, mut writers) = (Instant::now(), tokio::task::JoinSet::new());
+        let (idle_time, waits) = (Arc::new(Mutex::new(start_time)), Arc::new(Mutex::new(Vec::new())));
+        for _ in 0..128 {
+            let (credits, idle_time, waits) = (credits.clone(), idle_time.clone(), waits.clone());
+            writers.spawn(async move {
+                loop {
+                    let credit = credits.acquire_codeword_credit(Flow::for_client(0, 0), MIB).await;
+                    let (now, send_time) = (Instant::now(), Instant::now().max(*idle_time.lock()));
+                    let is_fast = now - start_time < Duration::from_secs(2);
+                    let end_time = send_time + if is_fast { transfer_time / 50 } else { transfer_time };
+                    *idle_time.lock() = end_time;
+                    sleep_until(end_time + disk_time).await;
+                    waits.lock().push(send_time - now);
+                    credits.complete_codeword(credit, send_time - now);
+                }
+            });
+        }
+        sleep(Duration::from_secs(7)).await;
+        waits.lock().clear();
+        sleep(Duration::from_secs(5)).await;
+        let waits = waits.lock();
+        (*waits.iter().max().unwrap(), waits.len())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn codewords_keep_their_link_busy_with_a_short_queue() {
+        for disk_time in [Duration::ZERO, Duration::from_millis(700)] {
+            let (max_wait, count) = measure_codewords(Duration::from_millis(15), disk_time).await;
+            assert!(max_wait < 2 * TARGET_LINK_WAIT && count > 320, "{disk_time:?}: {max_wait:?}, {count}");
+        }
     }
 }

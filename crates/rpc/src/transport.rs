@@ -49,11 +49,16 @@ thread_local! {
 
 impl ReplyTiming {
     /// Returns the timing of the call whose future has just completed on this thread, if its transport measures it.
-    pub fn take_last() -> Option<Self> {
-        LAST_REPLY_TIMING.take()
+    pub fn get_last() -> Option<Self> {
+        LAST_REPLY_TIMING.get()
     }
 
-    pub(crate) fn set_last(self) {
+    /// Precedes the poll of a call whose transport may not measure it.
+    pub fn clear_last() {
+        LAST_REPLY_TIMING.set(None);
+    }
+
+    pub fn set_last(self) {
         LAST_REPLY_TIMING.set(Some(self));
     }
 }

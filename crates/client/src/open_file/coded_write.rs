@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use stripefs_coding::{
     Codeword, FragmentChecksums, ShardAccess, accepts_fragment, get_data_count, is_referable,
@@ -71,6 +72,10 @@ impl CodedWrite {
             slice,
             is_write_back: false,
         })
+    }
+
+    pub(super) fn get_mean_link_wait(&self) -> Duration {
+        self.codeword.as_ref().map_or(Duration::ZERO, Codeword::get_mean_link_wait)
     }
 
     /// Returns the part of the write's `size` bytes that an attempt under `view` must send.

@@ -282,11 +282,12 @@ impl OpenFile {
         let view = self.get_view();
         view.is_writable(0..0).then_some(())?;
         let (access, data) = (self.access_shards(&view, SHARED_OWNER), parts.concat().into());
-        let Some(slice) = shards.store_data(access, view.get_generation(), &data, &mut None).await else {
+        let mut codeword = None;
+        let Some(slice) = shards.store_data(access, view.get_generation(), &data, &mut codeword).await else {
             self.refresh_if_older(SILENCE_TIMEOUT / 2);
             return None;
         };
-        credit.complete_request();
+        shards.credits.complete_codeword(credit, codeword?.get_mean_link_wait());
         Some(slice)
     }
 }

@@ -8,7 +8,7 @@ use stripefs_flow::{Credit, MAX_SMALL_BYTES, SendCredit};
 use stripefs_layout::{ObjectId, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::WriteId;
-use stripefs_protocol::metadata::{FindFreedWrite, FreedWrite};
+use stripefs_protocol::metadata::{DelayCause, FindFreedWrite, FreedWrite};
 use stripefs_protocol::page_lease::{Footprint, PageOrdering};
 use stripefs_protocol::storage::{Mutate, Operation, StorageError};
 use stripefs_rpc::CallError;
@@ -21,6 +21,7 @@ use super::{LockEpoch, OpenFile};
 use crate::numbers::InFlightNumber;
 use crate::pending_changes::{Attempts, ChangeScope};
 use crate::retry::Retry;
+use crate::slow_calls::Wait;
 use crate::{Error, Result, WaitPolicy};
 
 pub(super) enum Outcome {
@@ -215,7 +216,10 @@ impl OpenFile {
                         Some(generation) if generation < view.get_generation() => {
                             credits.force_codeword_credit(flow, size)
                         }
-                        _ => credits.acquire_codeword_credit(flow, size).await,
+                        _ => {
+                            let _wait = Wait::begin(DelayCause::Queue);
+                            credits.acquire_codeword_credit(flow, size).await
+                        }
                     });
                     // The layout may have changed during the wait.
                     continue;
@@ -224,10 +228,9 @@ impl OpenFile {
                 coded_generation = Some(view.get_generation());
                 reference =
                     Box::pin(self.encode_write(&view, (object, &mutation.operation), coded_write)).await;
-                codeword_credit
-                    .take_if(|_| reference.is_some())
-                    .into_iter()
-                    .for_each(Credit::complete_request);
+                if let Some(credit) = codeword_credit.take_if(|_| reference.is_some()) {
+                    context.shards.credits.complete_codeword(credit, coded_write.get_mean_link_wait());
+                }
                 // A write whose fragments a new generation has voided stays ahead of those that wait for credit.
                 codeword_credit.iter_mut().for_each(Credit::restart_timer);
                 if self.get_view().differs_for(&view, object) {
