@@ -34,6 +34,15 @@ while (seconds := time.monotonic() - start_time) < 4:
     count += seconds >= 0
 print(count / seconds)
 """
+OPENER_PROGRAM = """
+import os, sys
+os.mkdir(sys.argv[1])
+for index in range(int(sys.argv[2])):
+    os.write(os.open(f"{sys.argv[1]}/{index}", os.O_WRONLY | os.O_CREAT), bytes(1024))
+print(flush=True)
+sys.stdin.read()
+"""
+FILES_PER_OPENER = 400
 WARM_UP_SECONDS, SETTLE_SECONDS = 5, 4
 Fault = Callable[[Any, argparse.Namespace], contextlib.AbstractContextManager[Any]]
 
@@ -143,6 +152,20 @@ def start_writers(cluster: Any, options: argparse.Namespace) -> list[Any]:
     return [network_cluster.Probe(functools.partial(write_record, rank, create_indexes()), 0) for rank in range(options.writer_count)]
 
 
+def open_files(cluster: Any, file_count: int) -> list[subprocess.Popen[bytes]]:
+    """Returns processes that together have written file_count files on each mount, and keep them open."""
+    starts = range(0, file_count, FILES_PER_OPENER)
+    arguments = [
+        [f"{mount}/open-{index}-{start}", str(min(FILES_PER_OPENER, file_count - start))]
+        for index, mount in enumerate(cluster.mounts)
+        for start in starts
+    ]
+    openers = [subprocess.Popen([sys.executable, "-c", OPENER_PROGRAM, *own], stdin=subprocess.PIPE, stdout=subprocess.PIPE) for own in arguments]
+    if not all(opener.stdout and opener.stdout.readline() for opener in openers):
+        raise RuntimeError(f"cannot open {file_count} files on each mount")
+    return openers
+
+
 def start_small_calls(cluster: Any) -> dict[str, list[Any]]:
     descriptors = [os.open(f"{mount}/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND) for mount in cluster.mounts]
     os.write(descriptors[0], b"x")
@@ -225,6 +248,7 @@ def run_jobs(options: argparse.Namespace) -> int:
 def run_faults(options: argparse.Namespace) -> int:
     cluster = PinnedCluster(server_count=options.server_count, mount_count=options.mount_count)
     network_cluster.run_shell(f"dd if=/dev/urandom of={cluster.mounts[0]}/other bs=1M count={OTHER_FILE_MIB} status=none")
+    _openers = open_files(cluster, options.open_file_count)
     probes = {"write": start_writers(cluster, options)} | start_small_calls(cluster)
     if options.migrate:
         arguments = itertools.cycle([["-c", 3], [], ["-c", 5], []])
@@ -247,6 +271,7 @@ def main() -> None:
         ("small-record-size", 4096, "bytes in a write of a small job"),
         ("server-count", 8, "storage servers"),
         ("mount-count", 4, "mounts"),
+        ("open-file-count", 0, "other files that each mount has written and keeps open"),
         ("megabits", 100, "rate of each server's link"),
         ("seconds", 10, "duration of a fault"),
         ("repeat-count", 1, "runs of each fault"),

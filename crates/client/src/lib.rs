@@ -85,7 +85,7 @@ pub use stripefs_layout::{
     StripeCount, Striping, StripingChange, Timestamp,
 };
 #[doc(hidden)]
-pub use stripefs_page_lease::{PageCache, PageRecall};
+pub use stripefs_page_lease::{MAX_COORDINATED_LEASE_COUNT, PageCache, PageRecall};
 pub use stripefs_protocol::AccessMode;
 pub use stripefs_protocol::metadata::{
     Activity, ArchiveAction, ArchiveCondition, ArchiveState, AttributeChanges, Attributes, Capacity,

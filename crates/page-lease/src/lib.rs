@@ -8,5 +8,5 @@ mod holders;
 mod state;
 
 pub use cache::{PageCache, PageRecall};
-pub use holders::{Holder, LeaseHolders};
+pub use holders::{Holder, LeaseHolders, MAX_COORDINATED_LEASE_COUNT};
 pub use state::{LeaseState, ObjectReplies, get_deadline};

@@ -15,7 +15,7 @@ use stripefs_page_lease::{Holder, LeaseState, ObjectReplies, PageCache, PageReca
 use stripefs_protocol::metadata::{AcquirePageLease, MetadataError};
 use stripefs_protocol::page_lease::*;
 use stripefs_protocol::timing::{
-    LEASE_POLL_INTERVAL, PAGE_LEASE_DURATION, PAGE_LEASE_MARGIN, SILENCE_TIMEOUT,
+    LEASE_POLL_INTERVAL, LOST_LEASE_TIMEOUT, PAGE_LEASE_DURATION, PAGE_LEASE_MARGIN, SILENCE_TIMEOUT,
 };
 use stripefs_rpc::Lane;
 
@@ -375,8 +375,37 @@ impl LeaseHolder {
         .await
     }
 
+    /// Keeps the leader's lease on the size until it is recalled or about to expire, and then evicts it. Otherwise a
+    /// change of the leader would move thousands of leases at once. Returns whether the lease is renewed or released.
+    async fn avoid_coordinator(self: &Arc<Self>) -> bool {
+        let is_renewed = self.wait_for_state(|shared, now| {
+            let is_size_lease = shared.lease.requested_level == Some(PageLeaseLevel::Size);
+            let Some(status) = shared.leader.as_ref().filter(|_| is_size_lease).map(LeaderLease::get_status)
+            else {
+                return Ok(None);
+            };
+            match status.overdue_time {
+                Some(time) if now < time => Ok(Some(true)),
+                Some(_) if now + LOST_LEASE_TIMEOUT < status.deadline => {
+                    Err(Some(now + (status.deadline - now - LOST_LEASE_TIMEOUT)))
+                }
+                _ => Ok(Some(false)),
+            }
+        });
+        let Some(is_renewed) = is_renewed.await else { return false };
+        if !is_renewed {
+            self.cache.evict_lease().await;
+        }
+        is_renewed || self.shared.lock().is_released
+    }
+
     /// Returns once the leader protects the lease again, or the file has no objects.
     async fn hold_at_coordinator(self: &Arc<Self>) -> Result<()> {
+        let holders = &self.file.context.lease_holders;
+        if holders.add_coordinated_lease().is_excess && self.avoid_coordinator().await {
+            return Ok(());
+        }
+        let _lease = holders.add_coordinated_lease();
         let wait_for_leader = async {
             loop {
                 self.file.context.runtime.sleep(LEADER_CHECK_INTERVAL).await;

@@ -871,3 +871,51 @@ async fn a_holder_learns_of_a_stalled_append_that_the_leader_has_completed() {
     assert_eq!(mount.get_size(), 1 + RECORD_LENGTH);
     assert_eq!(mount.lease.get_size().await, Ok(1 + RECORD_LENGTH));
 }
+
+/// Needs its lease only until that is evicted.
+#[derive(Default)]
+struct EvictableCache(Mutex<Option<PageLease>>);
+
+impl PageCache for EvictableCache {
+    fn invalidate(&self, _: PageRecall) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    fn evict_lease(&self) -> BoxFuture<'static, ()> {
+        self.0.lock().take();
+        Box::pin(async {})
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bounded_number_of_leases_leaves_the_leader_for_coordinators() {
+    const EXCESS_COUNT: usize = 20;
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_mount();
+    client.open_session().await.unwrap();
+    sleep(PROMPT_REPLY_TIME).await;
+    let mut files = Vec::new();
+    for index in 0..MAX_COORDINATED_LEASE_COUNT + EXCESS_COUNT {
+        let file =
+            client.open_path(ROOT, &format!("/{index}"), &OpenOptions::for_creating(0o644)).await.unwrap();
+        let cache = Arc::<EvictableCache>::default();
+        let lease = file.create_page_lease(cache.clone()).unwrap();
+        lease.acquire(PageLeaseLevel::Size).await.unwrap();
+        *cache.0.lock() = Some(lease);
+        file.write_at(0, create_data(1, 1)).await.unwrap();
+        files.push((file, cache));
+    }
+    let count_evictions = || files.iter().filter(|(_, cache)| cache.0.lock().is_none()).count();
+    link.set_interceptor(|request| match request {
+        Request::Metadata(_) => Fault::Refuse,
+        _ => Fault::None,
+    });
+    sleep(PAGE_LEASE_DURATION / 4).await;
+    assert_eq!(count_evictions(), 0);
+    sleep(PAGE_LEASE_DURATION).await;
+    assert_eq!(count_evictions(), EXCESS_COUNT);
+    link.clear_interceptor();
+    cluster.restart_metadata();
+    sleep_seconds(5).await;
+    assert_eq!(count_evictions(), EXCESS_COUNT);
+}
