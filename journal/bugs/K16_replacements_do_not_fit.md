@@ -29,8 +29,18 @@ with 14 of the values 1 to 40 of `STRIPEFS_PLACEMENT_SEED`, always with six file
 4. A copy's reservation ends before heartbeats report its bytes. For up to 0.6 s its target seemed to have that space again, and a second replacement took it.
    Only the pool's sum had a correction for this.
 
-With all but the fourth fixed, 17 of 200 placements failed, all with a lasting degraded object. With all fixed, none of 300 did, and the slowest pass over a file took 2.6 s.
-The test of the nearly full cluster passes with all 40 values.
+With all but the fourth fixed, 16 of 200 placements failed, all with a lasting degraded object. With all fixed, none of 300 did, and the slowest pass over a file took 2.6 s.
+The test of the nearly full cluster passes with all 40 values. Each row below omits one change and keeps the others.
+
+| Without | Failed placements of 100 |
+|---|--:|
+| No change omitted | 0 |
+| A full replacement stays, unless the whole object fits elsewhere | 14 |
+| An abandoned replacement ends the grace period | 13 |
+| Replicas leave an overcommitted target within 0.1 s, in order, with a backoff from 0.5 s | 8 |
+| Copied bytes occupy their target for two more heartbeats | 6 |
+| The size query | 1 |
+| An object that fits nowhere takes the target with the most space | 0; it can matter only where the targets' free space differs more |
 
 That test also expected `ok-to-stop` to agree in every placement. In 14 of the 300, both other servers lack space for some object, so the refusal is right.
 The test now accepts `NoSpace` only if two servers lack that space, and stops the server and checks the overwrites and the rebuild either way.
