@@ -19,7 +19,9 @@ const CORES_PER_SESSION_THREAD: usize = 8;
 pub struct MountOptions {
     /// The first column of `/proc/mounts`.
     pub source_name: String,
-    /// Calls fail with `EAGAIN` while their data is unreachable. See [`Self::get_wait_policy`].
+    /// Calls fail with `EAGAIN` while their data is unreachable, so that a job can end during an outage. It is off by
+    /// default, because few programs repeat such a call. Turn it on for those that prefer an error to a wait. See
+    /// [`Self::get_wait_policy`] and `journal/fault-audit.md`.
     pub is_soft: bool,
     pub is_read_only: bool,
     /// The default for root. Any other user's mount refuses it.

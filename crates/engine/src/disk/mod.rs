@@ -70,7 +70,8 @@ pub struct DiskOptions {
     pub capacity_bytes: Option<u64>,
     /// Sends all writes through the page cache, and keeps this much of the newest data there, so that it is
     /// read back faster. By default a saturated disk is written directly, which is faster, and 1 GiB of the
-    /// other writes stays. See journal/direct-writes.md.
+    /// other writes stays. Set it if programs read back what they have just written, and that fits into the servers'
+    /// memory. See `journal/direct-writes.md`.
     pub write_cache_bytes: Option<u64>,
 }
 

@@ -25,7 +25,9 @@ const SLOT_FILE_BYTES: u64 = 16 << 10;
 /// A larger journal stays unused, because it never holds more than the disk writes in `MAX_BACKLOG_DURATION`.
 const MAX_JOURNAL_BYTES: u64 = 256 << 20;
 
-/// A target's part of a flash device.
+/// A target's part of a flash device. It raised one writer of a modelled hard disk from 26 to about 900 small writes a
+/// second. It is off by default, because it needs a device whose loss rolls back all of the server's targets. Turn it on
+/// for hard disks. See `journal/flash.md`.
 #[derive(Clone, Debug)]
 pub struct FlashOptions {
     /// Must exist. Each target creates a subdirectory that is named after its disk ID.
