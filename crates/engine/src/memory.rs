@@ -282,6 +282,22 @@ impl MemoryStore {
         self.0.lock().queue.len()
     }
 
+    /// Moves the queued change at `index` before its predecessor, as a sorted queue may. Returns false if that would
+    /// change the order of one replica's changes and commits.
+    pub fn pass_previous_change(&self, index: usize) -> bool {
+        let queue = &mut self.0.lock().queue;
+        let (passed_replica, later) = (queue[index - 1].replica, &mut queue[index]);
+        if later.replica == passed_replica
+            || later.commits.iter().any(|&(replica, _)| replica == passed_replica)
+        {
+            return false;
+        }
+        queue.swap(index - 1, index);
+        let earlier_commits = mem::take(&mut queue[index].commits);
+        queue[index - 1].commits.splice(..0, earlier_commits);
+        true
+    }
+
     /// Makes up to `max_count` queued changes durable, runs their completions, and returns their count.
     /// On a failed disk the completions get [`StoreError::Failed`].
     pub fn flush_changes(&self, max_count: usize) -> usize {

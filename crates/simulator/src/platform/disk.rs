@@ -82,8 +82,9 @@ impl Disk {
             bytes_per_second: 250_000_000,
             ..DiskCosts::default()
         };
+        let is_hard_disk = executor.random.draw_bool(0.5);
         loop {
-            let queued_count = self.store.get_queued_count();
+            let mut queued_count = self.store.get_queued_count();
             if queued_count == 0 {
                 if runtime
                     .run_with_timeout(COMMIT_LOGGING_DELAY, self.change_queued.notified())
@@ -104,6 +105,15 @@ impl Disk {
                 executor.sleep(STALL_DETECTION_TIME / 10).await;
             }
             self.store.set_health(DiskHealth::Healthy);
+            // Its flush also takes the changes that have arrived meanwhile, and its queue is sorted.
+            if is_hard_disk {
+                queued_count = self.store.get_queued_count();
+                for index in (1..queued_count).rev() {
+                    if executor.random.draw_bool(0.7) && self.store.pass_previous_change(index) {
+                        self.queued_contents.lock().swap(index - 1, index);
+                    }
+                }
+            }
             let mut count = executor.random.draw_number(1..=2 * queued_count).min(queued_count);
             let change_duration = *self.change_duration.lock();
             if !change_duration.is_zero() {
