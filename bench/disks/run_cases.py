@@ -19,6 +19,7 @@ from rotation import Rotation
 BENCH_DIRECTORY = Path(__file__).resolve().parent.parent
 MOUNT_COUNT = 4
 CASE_TIMEOUT_S = 600
+RECLAMATION_DELAY_S = 8
 REQUEST_LIMIT_PATH = Path("/proc/sys/fs/fuse/max_pages_limit")
 PACKAGED_REQUEST_LIMIT = 4096
 # The most that a disk stores, as a multiple of its share of the file: parity, and the shards of drained servers.
@@ -175,10 +176,20 @@ class Benchmark:
             "disks": subtract_counters(self.root / "counters", self.root / "before-write"),
         }
 
+    def write_deleted_file(self) -> dict[str, object]:
+        """Leaves enough dead segments for a later case's file, also on the six disks that remain after a drain."""
+        size = int(run_command("numfmt", "--from=iec", self.options.total_size)) * 3 // 2
+        run_command(self.root / "checkpoint", "--total-size", size, "--pattern", "strided", *CASES["wide"].split(), *self.mounts)
+        run_command(*self.command, "wait", "--quiescent")
+        time.sleep(RECLAMATION_DELAY_S)
+        return {"exit_status": 0}
+
     def run_case(self, case: str, file_name: str) -> dict[str, object]:
         root = self.root
         if case in EVACUATION_CASES:
             return self.run_evacuation(case)
+        if case == "deleted-file":
+            return self.write_deleted_file()
         if case == "rotation":
             return Rotation(self.mounts, self.options.fill_percent).run_jobs(lambda: read_counters(root / "counters")[2:4])
         evict_command = (
@@ -231,7 +242,7 @@ class Benchmark:
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("state_directory", type=Path, help="a new directory on tmpfs, which is deleted at the end")
-    cases = [*CASES, *EVACUATION_CASES, "rotation"]
+    cases = [*CASES, *EVACUATION_CASES, "rotation", "deleted-file"]
     parser.add_argument("cases", nargs="+", choices=cases, help="they share one cluster, so only the last may drain")
     parser.add_argument("--system", choices=["stripefs", "ceph"], default="stripefs", help="the system under test")
     parser.add_argument("--model", choices=["fifo", "reordering"], default="fifo", help="the disks' timing")
