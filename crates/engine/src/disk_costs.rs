@@ -42,6 +42,14 @@ impl DiskCosts {
         if flush_bytes * MIN_PREPARED_FLUSH_COUNT <= max_bytes { max_bytes } else { max_bytes / 4 }
     }
 
+    /// Returns what the disk could write in the time that prewritten blocks save a flush of `flush_bytes`, on average.
+    /// Most tiny flushes, such as those of references, would overwrite the zeros after an append anyway.
+    pub fn compute_saved_bytes(&self, flush_bytes: u64) -> u64 {
+        let bytes_per_append = flush_bytes + self.compute_zero_count(flush_bytes);
+        let append_share = flush_bytes as f64 / bytes_per_append.max(1) as f64;
+        self.compute_transfer_bytes(self.compute_append_penalty().mul_f64(append_share))
+    }
+
     /// The inverse of [`Self::compute_transfer_bytes`]
     pub fn compute_transfer_duration(&self, bytes: u64) -> Duration {
         Duration::try_from_secs_f64(bytes as f64 / self.bytes_per_second as f64).unwrap_or_default()

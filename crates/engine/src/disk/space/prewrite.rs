@@ -24,11 +24,19 @@ const MIN_LIGHT_PERIOD_COUNT: u64 = 3;
 const MAX_PUNCH_INTERVAL: Duration = Duration::from_secs(30);
 /// Fewer zeros are not worth their two seeks.
 const MIN_PREWRITE_BYTES: u64 = 1 << 20;
+/// Zeros delay writes by about this multiple of their transfer time: they add seeks and a commit, and a write waits for
+/// the slowest disk. See `journal/time-on-hard-disks.md`.
+const ZERO_COST_FACTOR: f64 = 2.2;
+/// The periods over which the amount of zeros is averaged.
+const SMOOTHING_PERIOD_COUNT: u64 = 4;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PeriodLoad {
-    pub flush_count: u64,
     pub flushed_bytes: u64,
+    /// The sum of [`DiskCosts::compute_saved_bytes`] over the flushes.
+    pub saved_bytes: u64,
+    /// The decaying mean of `flushed_bytes`.
+    pub mean_bytes: u64,
     /// The decaying maximum of `flushed_bytes`. A reserve that followed each period would be refilled in every other one,
     /// and not in the same ones on all targets.
     pub peak_bytes: u64,
@@ -37,16 +45,19 @@ pub struct PeriodLoad {
 }
 
 impl PeriodLoad {
-    /// Returns what the disk could write in the time that overwrites save these flushes.
-    fn compute_saved_bytes(self, costs: DiskCosts) -> u64 {
-        costs.compute_transfer_bytes(costs.compute_append_penalty()) * self.flush_count
+    pub fn add_flush(&mut self, costs: DiskCosts, flush_bytes: u64) {
+        self.flushed_bytes += flush_bytes;
+        self.saved_bytes += costs.compute_saved_bytes(flush_bytes);
     }
 
     /// Completes the counts of a period that follows `previous`.
-    pub fn close_period(mut self, previous: Self, costs: DiskCosts, has_waiting_reads: bool) -> Self {
+    pub fn close_period(mut self, previous: Self, has_waiting_reads: bool) -> Self {
         self.peak_bytes = self.flushed_bytes.max(previous.peak_bytes * 15 / 16);
+        self.mean_bytes = (self.flushed_bytes + previous.mean_bytes * (SMOOTHING_PERIOD_COUNT - 1))
+            / SMOOTHING_PERIOD_COUNT;
         // Each byte is written twice, so large flushes are faster if they append.
-        let is_light = self.flushed_bytes < self.compute_saved_bytes(costs) * 2 / 3 && !has_waiting_reads;
+        let is_light =
+            self.flushed_bytes as f64 * ZERO_COST_FACTOR < self.saved_bytes as f64 && !has_waiting_reads;
         self.light_period_count = if is_light { previous.light_period_count + 1 } else { 0 };
         self
     }
@@ -57,9 +68,15 @@ impl PeriodLoad {
             return 0;
         }
         // Up to a segment of the zeros is still in the spare file.
-        let missing_bytes = (segment_bytes + 2 * self.peak_bytes).saturating_sub(prepared_bytes);
-        let length = missing_bytes
-            .min(self.compute_saved_bytes(costs))
+        let required_bytes = segment_bytes + self.peak_bytes;
+        // Writes wait for the disk with the most zeros, so one period's chance must not decide the amount.
+        let smoothed_bytes =
+            (required_bytes + self.peak_bytes + self.mean_bytes * (SMOOTHING_PERIOD_COUNT - 1))
+                .saturating_sub(prepared_bytes)
+                / SMOOTHING_PERIOD_COUNT;
+        let length = smoothed_bytes
+            .max(required_bytes.saturating_sub(prepared_bytes))
+            .min(self.saved_bytes)
             .min(costs.compute_transfer_bytes(MAX_BUSY_DURATION));
         if length < MIN_PREWRITE_BYTES.min(segment_bytes) { 0 } else { length }
     }
@@ -80,11 +97,11 @@ pub struct PrewriteState {
 
 impl PrewriteState {
     /// Returns the load of the previous period, once.
-    fn advance_period(&mut self, costs: DiskCosts, has_waiting_reads: bool) -> Option<PeriodLoad> {
+    fn advance_period(&mut self, has_waiting_reads: bool) -> Option<PeriodLoad> {
         let index = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() / PERIOD.as_nanos();
         (mem::replace(&mut self.period_index, index) != index).then(|| {
             self.previous_load =
-                mem::take(&mut self.current_load).close_period(self.previous_load, costs, has_waiting_reads);
+                mem::take(&mut self.current_load).close_period(self.previous_load, has_waiting_reads);
             self.previous_load
         })
     }
@@ -96,11 +113,9 @@ impl Engine {
         if self.flash.is_active() {
             return;
         }
-        let (is_append, mut state) =
-            (batches.iter().any(|batch| batch.is_append), self.prewrite_state.lock());
-        state.current_load.flush_count += 1;
-        state.current_load.flushed_bytes +=
-            batches.iter().map(|written| written.batch.header.length).sum::<u64>();
+        let (is_append, costs) = (batches.iter().any(|batch| batch.is_append), self.get_disk_costs());
+        let mut state = self.prewrite_state.lock();
+        state.current_load.add_flush(costs, batches.iter().map(|written| written.batch.header.length).sum());
         state.slow_append_count += u64::from(is_append);
         state.has_fast_append |= is_append && duration < self.limits.min_slow_flush_duration;
     }
@@ -120,10 +135,10 @@ impl Engine {
         let has_waiting_reads = self.scheduler.is_seek_bound() && self.scheduler.has_waiting_reads();
         let mut state = self.prewrite_state.lock();
         let is_punching = state.last_punch_time.is_some_and(|time| time.elapsed() < MAX_PUNCH_INTERVAL);
-        let load = state.advance_period(costs, has_waiting_reads).filter(|_| !is_punching);
+        let load = state.advance_period(has_waiting_reads).filter(|_| !is_punching);
         let is_idle = is_idle
             && !has_waiting_reads
-            && state.previous_load.flush_count + state.current_load.flush_count == 0;
+            && state.previous_load.flushed_bytes + state.current_load.flushed_bytes == 0;
         let (spare_bytes, is_confirmed) =
             (state.spare_bytes, state.slow_append_count >= MIN_SLOW_APPEND_COUNT);
         drop(state);

@@ -1,5 +1,6 @@
 //! A hard disk overwrites prewritten and dead segments, because an append costs it a commit of metadata.
 
+use stripefs_layout::MIB;
 use stripefs_protocol::metadata::DiskLabel;
 
 use super::simulated_disk::Event;
@@ -154,30 +155,55 @@ fn a_full_file_system_ends_prewriting_and_does_not_block_the_log() {
     target.check_account();
 }
 
+/// Returns the load after `period_count` periods, each with the given counts and sizes of flushes.
+fn repeat_period(flushes: &[(u64, u64)], period_count: usize, has_waiting_reads: bool) -> PeriodLoad {
+    let mut load = PeriodLoad::default();
+    for &(flush_count, flush_bytes) in flushes {
+        (0..flush_count).for_each(|_| load.add_flush(HARD_DISK_COSTS, flush_bytes));
+    }
+    (0..period_count)
+        .fold(PeriodLoad::default(), |previous, _| load.close_period(previous, has_waiting_reads))
+}
+
+fn compute_zeros(load: PeriodLoad, prepared_bytes: u64) -> u64 {
+    load.compute_prewrite_bytes(HARD_DISK_COSTS, 64 * MIB, prepared_bytes)
+}
+
 #[test]
 fn only_a_log_of_small_flushes_gets_zeros_and_only_for_a_bounded_time() {
-    const MIB: u64 = 1 << 20;
-    let repeat_period = |flush_count, flushed_bytes, period_count, has_waiting_reads| {
-        let load = PeriodLoad { flush_count, flushed_bytes, ..PeriodLoad::default() };
-        let close_period = |previous, _| load.close_period(previous, HARD_DISK_COSTS, has_waiting_reads);
-        (0..period_count).fold(PeriodLoad::default(), close_period)
-    };
-    for load in [repeat_period(30, MIB, 2, false), repeat_period(30, MIB, 3, true)] {
-        assert_eq!(load.compute_prewrite_bytes(HARD_DISK_COSTS, 64 * MIB, 0), 0);
+    let small_flushes = [(30, MIB)];
+    for load in [
+        repeat_period(&small_flushes, 2, false),
+        repeat_period(&small_flushes, 3, true),
+        repeat_period(&[], 3, false),
+        repeat_period(&[(4, 25 * MIB)], 3, false),
+    ] {
+        assert_eq!(compute_zeros(load, 0), 0, "{load:?}");
     }
-    let compute_zeros = |flush_count, flushed_bytes, prepared_bytes| {
-        repeat_period(flush_count, flushed_bytes, 3, false).compute_prewrite_bytes(
-            HARD_DISK_COSTS,
-            64 * MIB,
-            prepared_bytes,
-        )
-    };
-    assert_eq!(compute_zeros(0, 0, 0), 0);
-    assert_eq!(compute_zeros(4, 100 * MIB, 0), 0);
-    assert_eq!(compute_zeros(1, 4096, 0), 6_000_000);
-    assert_eq!(compute_zeros(30, 30 * MIB, 0), 62_500_000);
-    assert_eq!(compute_zeros(30, 5 * MIB, 69 * MIB), 5 * MIB);
-    assert_eq!(compute_zeros(30, 5 * MIB, 74 * MIB), 0);
+    assert_eq!(compute_zeros(repeat_period(&small_flushes, 3, false), 0), 62_500_000);
+    assert_eq!(compute_zeros(repeat_period(&small_flushes, 3, false), 256 * MIB), 0);
+    assert!((MIB..8 * MIB).contains(&compute_zeros(repeat_period(&[(50, 12 << 10)], 3, false), 0)));
+}
+
+#[test]
+fn the_flushes_of_references_do_not_make_a_log_of_large_flushes_get_zeros() {
+    assert_eq!(compute_zeros(repeat_period(&[(6, 5 * MIB), (12, 4096)], 3, false), 0), 0);
+}
+
+#[test]
+fn uneven_periods_get_similar_amounts_of_zeros_and_never_exhaust_them() {
+    let (mut load, mut prepared_bytes) = (repeat_period(&[(25, MIB)], 20, false), 128 * MIB);
+    for (index, flush_count) in [20, 30].into_iter().cycle().take(40).enumerate() {
+        load = repeat_period(&[(flush_count, MIB)], 1, false).close_period(load, false);
+        prepared_bytes -= load.flushed_bytes;
+        let zero_count = compute_zeros(load, prepared_bytes);
+        assert!(prepared_bytes >= 64 * MIB, "index = {index}, prepared_bytes = {prepared_bytes}");
+        assert!(
+            index < 20 || (22 * MIB..28 * MIB).contains(&zero_count),
+            "index = {index}, zero_count = {zero_count}"
+        );
+        prepared_bytes += zero_count;
+    }
 }
 
 #[test]
