@@ -83,3 +83,8 @@ it ended a corruption fault when it injected it. That fault now lasts until the 
 
 One seed in about 300 spent minutes in the check of linearizability, after an outage of 80 s. The search tried every order of the running mutations. It now gives
 all values that no later read returns one name, and applies their writes wherever that changes nothing. Each remaining state is still a real order, so no wrong history passes.
+
+## A loss that is reported late
+
+At e900aca7, `--fault omitted-disk --seed 216` failed with `ObjectLost` from a write, 3.3 s after the disks had returned. The write had started while both copies were
+omitted, and then waited 4 s for the deadline of its last attempt. The checker looked only at the time of the return. It now permits that error for a call that overlaps the fault.

@@ -64,6 +64,8 @@ pub(crate) struct Cluster {
     pub is_metadata_old: AtomicBool,
     /// The running faults that hide intact data. Together they can hide every copy, and reads then fail.
     pub hidden_disk_count: std::sync::atomic::AtomicUsize,
+    /// When the last of those faults ended.
+    pub hidden_disk_end: Mutex<crate::platform::Time>,
     /// Since the cluster was last fully redundant.
     pub has_omitted_disk: std::sync::atomic::AtomicBool,
     pub machines: Mutex<Vec<StorageMachine>>,
@@ -112,6 +114,7 @@ impl Cluster {
             lost_disk_count: 0.into(),
             is_metadata_old: false.into(),
             hidden_disk_count: 0.into(),
+            hidden_disk_end: Mutex::default(),
             has_omitted_disk: false.into(),
             client_count: random.draw_number(2..=4),
             client_processes: Mutex::default(),

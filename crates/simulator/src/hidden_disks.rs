@@ -17,6 +17,7 @@ impl FaultInjector<'_> {
         fault.await;
         self.cluster.executor.sleep(ERROR_GRACE_PERIOD).await;
         self.cluster.hidden_disk_count.fetch_sub(1, Relaxed);
+        *self.cluster.hidden_disk_end.lock() = self.cluster.executor.get_time();
     }
 
     pub async fn fail_reads(&self, index: usize) {

@@ -276,9 +276,11 @@ impl Workload {
             } else {
                 weights
             });
-            let name = format!("{kind:?}");
+            let (name, start) = (format!("{kind:?}"), self.cluster.executor.get_time());
+            // A mutation returns its error only after the deadline of its last attempt, when the disks may be back.
             if let Err(error) =
                 self.limit_duration(&name, file.id, self.run_call(client, &handle, file, kind)).await
+                && !(self.is_permitted_loss(&error) && start < *self.cluster.hidden_disk_end.lock())
             {
                 self.check_error(&name, file, &error, wait_policy, true);
             }
@@ -315,13 +317,17 @@ impl Workload {
     }
 
     /// Several faults that hide intact data can hide every copy, and a call then reports a loss.
-    fn is_caused_by_hidden_disks(&self, error: &Error) -> bool {
+    fn is_permitted_loss(&self, error: &Error) -> bool {
         let is_loss = matches!(
             error,
             Error::Storage { error: StorageError::DataLost(_) | StorageError::BackingLost { .. }, .. }
                 | Error::Metadata(stripefs_protocol::metadata::MetadataError::ObjectLost { .. })
         );
-        is_loss && !self.is_single_fault.load(Relaxed) && self.cluster.hidden_disk_count.load(Relaxed) > 0
+        is_loss && !self.is_single_fault.load(Relaxed)
+    }
+
+    fn is_caused_by_hidden_disks(&self, error: &Error) -> bool {
+        self.is_permitted_loss(error) && self.cluster.hidden_disk_count.load(Relaxed) > 0
     }
 
     fn check_error(
