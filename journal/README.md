@@ -37,6 +37,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Storage engine](storage-engine.md)
 - [Direct writes](direct-writes.md)
 - [The log on hard disks](hard-disk-log.md)
+- [Where the time goes on hard disks](time-on-hard-disks.md)
 - [Holes in place of compaction](hole-punching.md)
 - [Aged pools, and drains of full disks](aged-pools.md)
 - [Coded writes](coded-writes.md)
