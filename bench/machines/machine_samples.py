@@ -41,13 +41,14 @@ def read_table(path: str) -> list[list[str]]:
 
 def read_counters() -> dict[str, float]:
     """Takes the busiest link and disk, since a tunnel or a loop device repeats the traffic of another."""
-    idle_ticks, io_wait_ticks = map(int, read_table("/proc/stat")[0][4:6])
+    idle_ticks, io_wait_ticks, _, _, steal_ticks = map(int, read_table("/proc/stat")[0][4:9])
     links = [row for row in read_table("/proc/net/dev")[2:] if row[0] != "lo"]
     disks = read_table("/proc/diskstats")
     tcp = dict(zip(*(row for row in read_table("/proc/net/snmp") if row[0] == "Tcp"), strict=True))
     return {
         "idle_s": idle_ticks / TICKS_PER_SECOND,
         "io_wait_s": io_wait_ticks / TICKS_PER_SECOND,
+        "steal_s": steal_ticks / TICKS_PER_SECOND,
         "received_mib": max(int(row[1]) for row in links) / 2**20,
         "sent_mib": max(int(row[9]) for row in links) / 2**20,
         "retransmit_count": int(tcp["RetransSegs"]),

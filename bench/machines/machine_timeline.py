@@ -9,7 +9,7 @@ from statistics import mean, median
 
 from machine_report import Record, read_records
 
-CPU_COLUMNS = ("stripefs_s", "load_s", "kernel_s", "other_s", "io_wait_s", "idle_s")
+CPU_COLUMNS = ("stripefs_s", "load_s", "kernel_s", "other_s", "steal_s", "io_wait_s", "idle_s")
 RATE_COLUMNS = ("disk_busy_s", "received_mib", "sent_mib", "retransmit_count")
 LISTED_MACHINE_COUNT = 3
 
