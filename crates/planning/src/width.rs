@@ -147,7 +147,8 @@ pub(crate) fn compute_wide_shard_count(
         (u64::from(policy.stripe_count), writer_count * MAX_SHARDS_PER_WRITER);
     if writer_count > 1 && shard_count > default_count {
         let disk_rate = estimate_disk_rate(cluster, &striping).unwrap_or(WRITER_RATE);
-        shard_count = shard_count.min(writer_count * WRITER_RATE / disk_rate.max(1));
+        // Behind fast disks, the servers' links and CPUs are the limit, and their rates are unknown.
+        shard_count = (writer_count * WRITER_RATE / disk_rate.max(1)).clamp(writer_count, shard_count);
     }
     shard_count = shard_count.max(file_size / BYTES_PER_SHARD);
     // Each growth costs a generation, so it at least doubles.

@@ -98,8 +98,8 @@ fn the_shards_of_a_shared_file_follow_its_writers_onto_distinct_disks() {
 }
 
 #[test]
-fn slower_disks_give_the_same_writers_more_shards() {
-    for (rate, expected) in [(2 * GIB, 33), (256 * MIB, 55), (32 * MIB, 253)] {
+fn writers_get_about_one_shard_each_and_more_on_slow_disks() {
+    for (rate, expected) in [(2 * GIB, 55), (256 * MIB, 55), (128 * MIB, 121), (32 * MIB, 253)] {
         let mut fixture = create_dense_fixture(300, 1);
         let speed = Speed { rate: Some(rate), is_backlogged: false };
         fixture.speeds.extend((0..300).map(|index| (TargetId(index), [speed; 2])));
