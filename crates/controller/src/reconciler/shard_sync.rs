@@ -24,6 +24,8 @@ use crate::routes::{build_route, describe_group};
 use crate::scheduler::slots::{Load, SlotRequest};
 
 const UNREADABLE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// Each sweeping shard calls every primary of its file. All shards of a wide file at once would stall the reads there.
+const MAX_SWEEP_CALL_COUNT: usize = 16;
 
 /// What distinguishes one sync of a shard from the others.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -231,6 +233,10 @@ impl Reconciler {
         let intent = record.migration.as_ref().map(|migration| &migration.intent);
         let may_migrate =
             step.find_running_pause().is_none() && !self.migration.hot_file.copy_mode.is_stopped;
+        let is_sweeping = |(_, shard): &(_, &ShardRecord)| {
+            shard.sync == Some(SyncReason::Sweep) && self.shards.trackers[&shard.id].is_answer_expected()
+        };
+        let mut sweep_call_count = record.list_live_shards().filter(is_sweeping).count();
         for (group, shard) in record.list_live_shards() {
             let Some(reason) = shard.sync.filter(|_| cluster.is_reachable(shard.location.target)) else {
                 continue;
@@ -242,6 +248,7 @@ impl Reconciler {
                 is_first && reason != SyncReason::Sweep && tracker.backoff.failure_count == 0;
             if tracker.find_result(record, group, shard).is_some()
                 || tracker.call_time.is_some()
+                || (reason == SyncReason::Sweep && sweep_call_count >= MAX_SWEEP_CALL_COUNT)
                 || !step.is_due(tracker.backoff.next_attempt)
             {
                 continue;
@@ -264,6 +271,7 @@ impl Reconciler {
             if objects.is_empty() && !is_urgent {
                 continue;
             }
+            sweep_call_count += usize::from(reason == SyncReason::Sweep);
             objects.retain(|_| !is_first);
             let objects = objects.into_iter().filter_map(|id| record.find_object(id));
             let call = SyncShard {

@@ -101,3 +101,25 @@ async fn idle_files_fail_over_a_few_at_a_time_and_then_need_few_calls() {
         assert!(call_count <= 2 * FILE_COUNT, "idle files needed {call_count} calls in 30 s");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_shards_of_a_wide_file_are_swept_a_few_at_a_time() {
+    let (setup, shard_count) = (Setup::start(48).await, 48);
+    let striping =
+        Striping { coding: Coding::Fixed(GEOMETRY), ..Striping::new(UNIT, StripeCount::AtMost(48)) };
+    let options = OpenOptions { striping: Some(striping), ..OpenOptions::for_creating(0o644) };
+    let file = setup.client.open_path(ROOT, "/file", &options).await.unwrap();
+    file.write_at(0, create_data(1, 48 * UNIT)).await.unwrap();
+    sleep_seconds(2).await;
+    assert_eq!(setup.list_shard_servers().len(), shard_count);
+    let listings = CallLog::default();
+    for link in &setup.cluster.server_links {
+        listings.delay_calls(link, |request| matches!(request, StorageRequest::ListReferences(_)));
+    }
+    file.close().await.unwrap();
+    drop(file);
+    // A server may list its own object without a call.
+    wait_until("all shards are swept", async || listings.count_calls() >= shard_count * 47).await;
+    let call_count = listings.compute_max_concurrency();
+    assert!(call_count <= 16 * 48, "{call_count} concurrent listings");
+}
