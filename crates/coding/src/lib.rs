@@ -6,6 +6,7 @@
 //! | `checksums` | One pass for the checksums of a write and of its fragments |
 //! | `codec` | The Reed-Solomon code |
 //! | `load` | What this node knows about each target's load, and its budget for hedges |
+//! | `group_window` | Keeps a client on a few of a wide file's groups |
 //! | `writer` | Stores a codeword on the least loaded shards of a group |
 //! | `reader` | Reads data fragments, and decodes those that are missing or late |
 //! | `fragment_cache` | Reads a fragment once for all of its small records |
@@ -14,6 +15,7 @@ mod byte_chain;
 mod checksums;
 mod codec;
 mod fragment_cache;
+mod group_window;
 mod load;
 mod reader;
 #[cfg(test)]
@@ -38,6 +40,7 @@ use stripefs_runtime::Runtime;
 pub use writer::{Codeword, accepts_fragment, get_data_count, is_referable};
 
 use crate::fragment_cache::FragmentCache;
+use crate::group_window::GroupWindow;
 use crate::load::{Direction, LoadTable, PendingTransfer};
 
 /// A transfer is late once it has taken this many times as long as comparable ones.
@@ -83,6 +86,7 @@ pub struct ShardClient {
     runtime: Runtime,
     transport: Arc<dyn Transport>,
     loads: Arc<Mutex<LoadTable>>,
+    group_window: Mutex<GroupWindow>,
     fragment_cache: Mutex<FragmentCache>,
     /// The node's inline writes use them too.
     pub credits: SendCredits,
@@ -95,6 +99,7 @@ impl ShardClient {
             runtime,
             transport,
             loads: Arc::default(),
+            group_window: Mutex::default(),
             fragment_cache: Mutex::default(),
         }
     }
@@ -128,6 +133,13 @@ impl ShardClient {
         let (loads, runtime) = (self.loads.clone(), self.runtime.clone());
         let read = read.inspect_err(move |_| loads.lock().record_failure(target, runtime.get_boot_time()));
         PendingTransfer::new(self, target, Direction::Read, size).track_reply(read)
+    }
+
+    /// Returns the index of the first of `groups` to consider for a codeword.
+    fn choose_group_index(&self, groups: &[CodingGroup]) -> Option<usize> {
+        let fragment_count = groups.first()?.geometry.get_fragment_count() as u64;
+        let running_count = self.loads.lock().count_pending_writes().div_ceil(fragment_count.max(1));
+        self.group_window.lock().choose_index(groups.len(), running_count, self.runtime.get_random())
     }
 
     /// Returns when `size` bytes may be transferred again, for a transfer that has run for `elapsed` where

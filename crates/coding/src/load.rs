@@ -108,6 +108,8 @@ impl TargetLoad {
 pub(crate) struct LoadTable {
     targets: FxHashMap<TargetId, TargetLoad>,
     hedge_credit_bytes: u64,
+    /// By [`Direction`], for all targets.
+    pending_counts: [u64; 2],
     last_full_end: BootTime,
     /// By [`Direction`]: of one fragment's read, and of the write of a codeword's majority.
     mean_latencies: [Option<Duration>; 2],
@@ -140,6 +142,10 @@ impl LoadTable {
             is_full: now < load.full_end,
             queued_bytes: load.count_pending_bytes().saturating_add(foreign_bytes),
         }
+    }
+
+    pub fn count_pending_writes(&self) -> u64 {
+        self.pending_counts[Direction::Write as usize]
     }
 
     /// Returns whether a read from `target` has just failed, or has waited for so long that it was hedged.
@@ -281,6 +287,7 @@ pub(crate) struct PendingTransfer {
 impl PendingTransfer {
     pub fn new(client: &ShardClient, target: TargetId, direction: Direction, size: u64) -> Self {
         let (now, mut loads) = (client.runtime.get_boot_time(), client.loads.lock());
+        loads.pending_counts[direction as usize] += 1;
         let transfers = &mut loads.targets.entry(target).or_default().transfers[direction as usize];
         transfers.pending_bytes += size;
         let request_number = transfers.meter.start_request(now);
@@ -304,6 +311,7 @@ impl PendingTransfer {
 impl Drop for PendingTransfer {
     fn drop(&mut self) {
         let (now, mut loads) = (self.runtime.get_boot_time(), self.loads.lock());
+        loads.pending_counts[self.direction as usize] -= 1;
         let transfers = &mut loads.targets.entry(self.target).or_default().transfers[self.direction as usize];
         transfers.pending_bytes -= self.size;
         transfers.meter.finish_request(self.request_number, self.size, now);

@@ -191,7 +191,7 @@ impl ShardClient {
         }
     }
 
-    /// Encodes `data` for the less loaded of two random groups that have usable shards. A group with too few for
+    /// Encodes `data` for the less loaded of two adjacent groups that have usable shards. A group with too few for
     /// its code gets a narrower one, which still costs less than whole copies.
     fn encode_data(
         &self,
@@ -199,8 +199,7 @@ impl ShardClient {
         (data, checksums): (&Bytes, &FragmentChecksums),
         failed_codes: &[(ShardId, Geometry)],
     ) -> Option<Codeword> {
-        let start = (self.runtime.get_random() as usize).checked_rem(access.groups.len())?;
-        let (before, after) = access.groups.split_at(start);
+        let (before, after) = access.groups.split_at(self.choose_group_index(access.groups)?);
         let rate_group =
             |group| {
                 let first_shard = get_first_shard(group)?;
