@@ -111,3 +111,16 @@ fn cli_of_either_release_works_with_a_mount_of_the_other() {
         }
     }
 }
+
+#[test]
+fn trash_is_empty_under_a_leader_of_the_previous_release() {
+    let cluster = &start_previous_cluster(3, 1);
+    switch_nodes(cluster, [NodeName::for_mount(0)], Release::Current);
+    fs::write(cluster.get_path(0, "file"), "data").unwrap();
+    fs::remove_file(cluster.get_path(0, "file")).unwrap();
+    for directory in ["mnt/0", "stripefs:/"] {
+        let listing = cluster.run_command(&format!("trash list {directory}"));
+        assert!(!listing.contains("/file"), "{listing}");
+        cluster.run_command(&format!("trash empty {directory}"));
+    }
+}
