@@ -39,8 +39,10 @@ impl Retry {
         *self = Self { no_space_wait: self.no_space_wait, ..Self::new(self.policy, now) };
     }
 
-    /// Returns the time since the first refusal for lack of space, without the pauses of this process.
+    /// Returns the time since the first refusal for lack of space, without the pauses of this process. A refusal is
+    /// evidence that the peer is reachable, so this wait has only its own timeout.
     pub(crate) fn record_no_space(&mut self, now: BootTime) -> Duration {
+        (self.last_time, self.unreachable_duration) = (now, Duration::ZERO);
         let (last_time, duration) = self.no_space_wait.get_or_insert((now, Duration::ZERO));
         *duration += (now - std::mem::replace(last_time, now)).min(SILENCE_TIMEOUT);
         *duration
@@ -123,6 +125,16 @@ mod tests {
         retry.reset(get_time(2000));
         assert_eq!(retry.record_no_space(get_time(2000)), Duration::from_secs(1));
         assert_eq!(retry.record_no_space(get_time(60_000)), Duration::from_secs(1) + SILENCE_TIMEOUT);
+    }
+
+    #[test]
+    fn the_wait_for_space_does_not_count_as_unreachable() {
+        let mut retry = Retry::new(WaitPolicy::Timeout, get_time(0));
+        for milliseconds in (1500..5500).step_by(100) {
+            retry.record_no_space(get_time(milliseconds));
+            assert!(!retry.record_failure(get_time(milliseconds)), "at {milliseconds} ms");
+        }
+        assert_eq!(retry.get_unreachable_duration(), Duration::ZERO);
     }
 
     #[test]

@@ -310,9 +310,9 @@ async fn a_nearly_full_cluster_takes_overwrites_and_repairs_itself_after_the_los
         }
         sleep_seconds(10).await;
         // An object of server 0 has two other servers to go to. If both lack space, its replacement needs a move.
-        let object_bytes = size / u64::from(stripe_count);
-        let lacks_space = |stored_bytes: &&u64| **stored_bytes + object_bytes > 63 * MIB;
-        let may_need_move = setup.list_stored_bytes()[1..].iter().filter(lacks_space).count() >= 2;
+        let lacks_space = |stored_bytes: &&u64| **stored_bytes + size > 63 * MIB;
+        let may_need_move =
+            stripe_count == 1 && setup.list_stored_bytes()[1..].iter().filter(lacks_space).count() >= 2;
         let mut blockers = setup.list_stop_blockers(0).await;
         blockers.retain(|blocker| !may_need_move || *blocker != StopBlocker::NoSpace);
         assert_eq!(blockers, [], "{file_count} files of {stripe_count} stripes");
@@ -341,14 +341,13 @@ async fn check_overwrites_after_stop(placement_seed: u64) {
         write_records(&files[index], size).await.unwrap();
     }
     sleep_seconds(10).await;
-    if setup.list_stop_blockers(0).await.is_empty() {
-        setup.stop_server(0).await;
-        for file in &files {
-            assert_eq!(write_records(file, size).await, Ok(()), "placement_seed={placement_seed}");
-        }
-        sleep_seconds(400).await;
-        assert_eq!(setup.count_degraded_objects().await, 0, "placement_seed={placement_seed}");
+    // This includes the placements in which `ok-to-stop` refuses, because an object needs a move.
+    setup.stop_server(0).await;
+    for file in &files {
+        assert_eq!(write_records(file, size).await, Ok(()), "placement_seed={placement_seed}");
     }
+    sleep_seconds(400).await;
+    assert_eq!(setup.count_degraded_objects().await, 0, "placement_seed={placement_seed}");
     setup.cluster.stop_all_nodes();
 }
 
