@@ -31,7 +31,8 @@ None of the rejected options was built.
 | Count each step forward as a use of every file | Not built. A cluster with one outage a month would never purge. |
 | **Record the steps, and take only what precedes the clock's lowest value within the age** | Chosen. It replaces the suspension. `a_step_of_the_clock_makes_no_file_older` covers both directions. |
 
-Apply sees a step as a command that is over 15 s from the clock's record, so no crash can separate a wrong time from its step. It cannot tell an outage from a step, and counts neither.
+Apply sees a step as a command whose time departs by 1 s from the [service time](trash.md#the-service-time), so no crash can separate a wrong time from its step. An outage
+counts as one. The first version compared with the clock's record, so it missed each step of under 15 s.
 The list holds 32 steps. Merging the closest two would let old, distant steps displace all recent ones, so a merge takes the shortest distance in relation to the time since.
 The cost is that a clock that was briefly in 1970 stops a purge for its whole age.
 

@@ -27,10 +27,25 @@ None of the rejected options was built.
 
 - **Retention by the cluster clock.** The simulator's hosts differ by up to 100 s. In 1 of its first 24 seeds, a leader change stepped the clock forward, and a file was
   gone after 2.4 s. A wrong year would have emptied the trash. A counter that the leader advances replaced it.
+- **Order and age by the cluster clock.** After a step back, `undelete` returned an older file of the name, and `--within` also returned earlier removals. An
+  independent tester (a model) found that. See [the service time](#the-service-time).
 - **Tests of deletion.** Five of 577 tests in virtual time expected space or copies to go at an unlink. They now empty the trash, and assert the same.
 - **Any restore emptied the trash.** A restore waits with `NoSpace` before its first attempt to reserve, and the trash yielded to that reason. An independent tester (a model)
   lost the whole trash of an empty pool by reading one released file. Now only a refused reservation evicts, once all targets have reported.
 - **A drain during an outage** had no destination, and evicted its files. It now waits while a target may return.
+
+## The service time
+
+Each command has the leader's boot time, and apply sums the differences within a term. That one value orders the removals, gives their ages, and counts the retention.
+It replaced the counter's own command, which advanced only once a minute. The other options were not built.
+
+| Option | Why not |
+|---|---|
+| A removal number | It gives the order, but no age for `--within`. |
+| The cluster clock without its recorded steps | Apply cannot tell a step of a few seconds from an idle leader. |
+| Counting outages by the cluster clock | A new leader whose clock is ahead looks like an outage, and `--within` would then recover only a part of a tree. Without outages it can only recover more. |
+
+A leader change loses the time since the last command, which is up to 10 s. A paused leader counts up to 15 s. Each command reads and writes one more row.
 
 ## Hazards that the design covers
 

@@ -20,7 +20,7 @@ use crate::{MetadataStateMachine, RootDirectory};
 
 fn apply_change(view: &mut MemoryView, change: Change) -> Reply {
     let command = Command { term: 1, time: Timestamp::default(), change }
-        .encode_command(stripefs_layout::ClusterVersion::CURRENT)
+        .encode_command(stripefs_layout::ClusterVersion::CURRENT, Default::default())
         .unwrap();
     decode_value(&view.apply_command(&MetadataStateMachine, &command).unwrap()).unwrap()
 }

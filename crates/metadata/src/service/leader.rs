@@ -136,8 +136,10 @@ async fn commit_command<T: DeserializeOwned>(
     store: &dyn ReplicatedStore,
     version: ClusterVersion,
     command: Command,
+    boot_time: BootTime,
 ) -> Result<T> {
-    let reply: Reply = decode_value(&store.propose_command(command.encode_command(version)?).await?)?;
+    let reply: Reply =
+        decode_value(&store.propose_command(command.encode_command(version, boot_time)?).await?)?;
     Ok(decode_value(&reply?)?)
 }
 
@@ -169,8 +171,13 @@ impl Leader {
         };
         let clock = replica.clock_observer.continue_clock(runtime, store).await;
         let change = Change::BeginTerm { root: options.root_directory, new_key: generate_key(runtime) };
-        let key: CapabilityKey =
-            commit_command(&**store, version, Command { term, time: clock.get_time(), change }).await?;
+        let key: CapabilityKey = commit_command(
+            &**store,
+            version,
+            Command { term, time: clock.get_time(), change },
+            runtime.get_boot_time(),
+        )
+        .await?;
 
         // No command of an earlier term applies from here on, so this view has every inherited session.
         let view = store.get_view();
@@ -317,7 +324,8 @@ impl Leader {
             time = self.clock.get_time();
         }
         let command = Command { term: self.term, time, change };
-        let result = self.propose_before_deadline(id, commit_command(&*self.store, version, command)).await;
+        let commit = commit_command(&*self.store, version, command, self.runtime.get_boot_time());
+        let result = self.propose_before_deadline(id, commit).await;
         self.controller.notify_state_changed();
         result
     }

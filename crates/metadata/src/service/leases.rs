@@ -102,7 +102,6 @@ impl Conflicts {
             // An orphan gets no lease.
             | Change::DeleteOrphans(_)
             | Change::TrashOrphans(_)
-            | Change::AdvanceTrashClock(_)
             | Change::EvictTrash(_)
             // A recall would discard the caches of a job that has just begun to read.
             | Change::RecordAccessTimes(_)

@@ -8,23 +8,20 @@ use futures::future::join_all;
 use stripefs_consensus::{StoreError, View};
 use stripefs_controller::Controller;
 use stripefs_controller_state::record::tables::{DAMAGED_FILES, FAILED_RESTORES, FILES};
-use stripefs_layout::{FileId, Timestamp};
+use stripefs_layout::{BootTime, FileId, Timestamp};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{DiscardTrash, ListTrash, MetadataError, TrashPage, Undelete};
 
 use super::Leader;
 use crate::failure::Result;
 use crate::namespace::trash::{
-    Account, Resource, TrashedOrphan, find_removal_time, get_clock, list_accounts, list_trash,
-    select_evictions,
+    Account, Resource, TrashedOrphan, find_removal_time, list_accounts, list_trash, select_evictions,
 };
 use crate::state::Change;
+use crate::state::service_clock::get_service_time;
 use crate::state::tables::{ORPHANS, TRASH, get_counters};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
-/// The trash clock advances this many times in a retention, within the next limit.
-const CLOCK_STEP_COUNT: u32 = 64;
-const MAX_CLOCK_STEP: Duration = Duration::from_secs(60);
 const EVICTION_BATCH_SIZE: usize = 512;
 /// The trash may hold this many files, or a twentieth of the number of all files if that is more.
 const MIN_ENTRY_LIMIT: u64 = 10_000_000;
@@ -39,15 +36,6 @@ pub(super) struct Trash {
 impl Trash {
     pub fn new(retention: Duration) -> Self {
         Self { retention, publication_lock: Default::default() }
-    }
-
-    fn get_clock_step(&self) -> Duration {
-        (self.retention / CLOCK_STEP_COUNT).clamp(REVIEW_INTERVAL, MAX_CLOCK_STEP)
-    }
-
-    /// The first advance of the clock after a file's arrival includes up to two steps from before it.
-    fn get_lifetime(&self) -> Duration {
-        if self.retention.is_zero() { Duration::ZERO } else { self.retention + 2 * self.get_clock_step() }
     }
 }
 
@@ -81,7 +69,8 @@ fn is_unreadable(view: &dyn View, file: FileId) -> Result<bool> {
 /// The next files to evict.
 struct EvictionSearch {
     controller: Arc<Controller>,
-    lifetime: Duration,
+    retention: Duration,
+    boot_time: BootTime,
     /// Files that are evicted if they are in the trash.
     named_files: Vec<FileId>,
 }
@@ -89,8 +78,8 @@ struct EvictionSearch {
 impl EvictionSearch {
     fn list_candidates(&self, view: &dyn View) -> Result<Vec<(FileId, Timestamp)>> {
         let mut queued_files = Vec::new();
-        let (accounts, now) = (list_accounts(view)?, get_clock(view)?);
-        let has_expired = |queue_time| now.saturating_sub(queue_time) >= self.lifetime;
+        let (accounts, now) = (list_accounts(view)?, get_service_time(view, self.boot_time)?);
+        let has_expired = |queue_time| now.saturating_sub(queue_time) >= self.retention;
         for (key, account) in &accounts {
             let limit = EVICTION_BATCH_SIZE - queued_files.len();
             if account.resource == Resource::Entries && limit > 0 && has_expired(account.first_time) {
@@ -182,7 +171,8 @@ impl Leader {
     async fn evict_next_files(&self, cursors: &parking_lot::Mutex<[Option<FileId>; 2]>) -> Result<bool> {
         let mut search = EvictionSearch {
             controller: self.controller.clone(),
-            lifetime: self.trash.get_lifetime(),
+            retention: self.trash.retention,
+            boot_time: self.runtime.get_boot_time(),
             named_files: self.controller.take_unmovable_files(),
         };
         let [last_damaged, last_failed] = *cursors.lock();
@@ -206,16 +196,9 @@ impl Leader {
         self.commit_trash_deletion(Change::EvictTrash(candidates)).await.map(|()| true)
     }
 
-    async fn advance_trash_clock(&self, elapsed: Duration) -> Result<()> {
-        if self.read_applied_state(|view| Ok(list_accounts(view)?.is_empty())).await? {
-            return Ok(());
-        }
-        self.commit_change(Change::AdvanceTrashClock(elapsed.min(2 * self.trash.get_clock_step()))).await
-    }
-
     /// Runs until it is dropped.
     pub async fn maintain_trash(&self) {
-        let (cursors, mut advance_time) = (Default::default(), self.runtime.get_boot_time());
+        let cursors = Default::default();
         loop {
             _ = self.runtime.run_with_timeout(REVIEW_INTERVAL, self.controller.wait_for_trash_change()).await;
             self.controller.end_trash_shortages();
@@ -223,11 +206,6 @@ impl Leader {
             if self.controller.get_cluster_version().is_current()
                 && self.controller.check_verification().await.is_ok()
             {
-                let now = self.runtime.get_boot_time();
-                if now - advance_time >= self.trash.get_clock_step() {
-                    let elapsed = now - std::mem::replace(&mut advance_time, now);
-                    self.retry_until_success("trash clock", || self.advance_trash_clock(elapsed)).await;
-                }
                 while self.retry_until_success("trash eviction", || self.evict_next_files(&cursors)).await {}
             }
         }
@@ -235,7 +213,8 @@ impl Leader {
 
     /// The record of a file that was written just before its removal has no size yet, so its objects are asked.
     pub async fn list_trash(&self, request: ListTrash) -> Result<TrashPage> {
-        let read = self.read_applied_state(move |view| list_trash(view, &request));
+        let boot_time = self.runtime.get_boot_time();
+        let read = self.read_applied_state(move |view| list_trash(view, &request, boot_time));
         let (mut page, unsealed_indexes) = self.run_with_confirmation(read).await?;
         let queries =
             unsealed_indexes.iter().map(|&index| self.controller.query_file_totals(page.entries[index].file));

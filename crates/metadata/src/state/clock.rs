@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stripefs_consensus::{Transaction, View};
+use stripefs_consensus::Transaction;
 use stripefs_controller_state::{
     fence_writers, get_file_summary, queue_manifest_update, reset_change_time, set_modification_time,
 };
 use stripefs_layout::Timestamp;
 use stripefs_protocol::metadata::ResetTimes;
 
-use super::clock_steps::ClockSteps;
-use super::tables::{CLOCK, CLOCK_STEPS};
+use super::tables::CLOCK;
 use crate::failure::Result;
 use crate::namespace::get_inode;
 
@@ -24,28 +23,14 @@ pub(crate) struct ClockRecord {
 
 /// The longest interval between a leader's records.
 pub(crate) const RECORD_INTERVAL: Duration = Duration::from_secs(10);
-/// A time that is further from the record follows a step or an outage.
-pub(crate) const MAX_RECORD_DISTANCE: Duration = RECORD_INTERVAL.saturating_add(Duration::from_secs(5));
 
-/// Makes the next leader continue after `time`, even if no client remains to report it, and records a step to `time`.
-/// The record exists only after the finalization of version 5.
+/// Makes the next leader continue after `time`, even if no client remains to report it. The record exists only after
+/// the finalization of version 5.
 pub(super) fn advance_record(transaction: &mut dyn Transaction, time: Timestamp) -> Result<()> {
-    let Some(record) = CLOCK.get_row(transaction, &())? else { return Ok(()) };
-    let is_step_back = record.time - time > MAX_RECORD_DISTANCE;
-    if is_step_back || time - record.time > MAX_RECORD_DISTANCE {
-        let mut steps = get_steps(transaction)?;
-        steps.add_step(record.time.seconds, time.seconds);
-        CLOCK_STEPS.put_row(transaction, &(), &steps);
-    }
-    if is_step_back || record.time < time {
-        let step_time = record.step_time.into_iter().chain(is_step_back.then_some(time)).min();
-        CLOCK.put_row(transaction, &(), &ClockRecord { time, step_time });
+    if let Some(record) = CLOCK.get_row(transaction, &())?.filter(|record| record.time < time) {
+        CLOCK.put_row(transaction, &(), &ClockRecord { time, ..record });
     }
     Ok(())
-}
-
-pub(crate) fn get_steps(view: &dyn View) -> Result<ClockSteps> {
-    Ok(CLOCK_STEPS.get_row(view, &())?.unwrap_or_default())
 }
 
 /// A regular file has the latest of the times of its inode, its record and its objects, so this replaces all three.

@@ -8,6 +8,7 @@ pub(crate) mod lock_index;
 pub(crate) mod open_files;
 pub(crate) mod replies;
 pub(crate) mod retentions;
+pub(crate) mod service_clock;
 pub(crate) mod sessions;
 pub(crate) mod tables;
 
@@ -26,7 +27,7 @@ use stripefs_controller_state::command::timeline::{MIN_SKIPPED_ID_COUNT, has_tim
 use stripefs_controller_state::version::{
     CLUSTER_VERSION, ReleasedVariants, get_cluster_version, raise_cluster_version,
 };
-use stripefs_layout::{ClientId, ClusterVersion, FileId, ServerId, SessionId, Timestamp};
+use stripefs_layout::{BootTime, ClientId, ClusterVersion, FileId, ServerId, SessionId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
     AddPolicy, Create, DiscardTrash, FileError, Link, MetadataError, Name, OpenSession, PauseMigrations,
@@ -129,7 +130,6 @@ pub(crate) enum Change {
     TrashOrphans(Vec<trash::TrashedOrphan>),
     /// Has each file's removal time. Returns the new orphans, as `DiscardTrash` does.
     EvictTrash(Vec<(FileId, Timestamp)>),
-    AdvanceTrashClock(Duration),
     DiscardTrash(DiscardTrash),
     Undelete(Undelete),
     /// Has the access time that each file's new one replaces.
@@ -152,12 +152,21 @@ pub(crate) enum LockOutcome {
 }
 
 impl Command {
-    /// The first byte is the cluster version, as the proposer knows it.
-    pub fn encode_command(&self, version: ClusterVersion) -> Result<Vec<u8>, MetadataError> {
+    /// The first byte is the cluster version, as the proposer knows it. From version 5 on, the proposer's `boot_time`
+    /// follows the command.
+    pub fn encode_command(
+        &self,
+        version: ClusterVersion,
+        boot_time: BootTime,
+    ) -> Result<Vec<u8>, MetadataError> {
         static RELEASED_VARIANTS: LazyLock<ReleasedVariants> =
             LazyLock::new(|| ReleasedVariants::parse_schema(include_str!("../../state.v4.schema")));
         RELEASED_VARIANTS.check_command(self, version)?;
-        Ok(encode_value(&(version, self)))
+        Ok(if version.is_current() {
+            encode_value(&(version, self, boot_time))
+        } else {
+            encode_value(&(version, self))
+        })
     }
 }
 
@@ -240,7 +249,6 @@ impl Change {
             | Self::RecordSilences(_)
             | Self::DeleteOrphans(_)
             | Self::TrashOrphans(_)
-            | Self::AdvanceTrashClock(_)
             | Self::EvictTrash(_)
             | Self::RecordAccessTimes(_)
             | Self::PurgeFiles(..)
@@ -428,7 +436,6 @@ fn apply_change(
             files.into_iter().try_for_each(|file| namespace::delete_orphan(transaction, file, now)),
         ),
         Change::TrashOrphans(orphans) => encode_response(trash::trash_orphans(transaction, orphans, now)),
-        Change::AdvanceTrashClock(step) => encode_response(trash::advance_clock(transaction, step)),
         Change::EvictTrash(files) => encode_response(trash::evict_files(transaction, &files)),
         Change::DiscardTrash(request) => encode_response(trash::discard_files(transaction, &request)),
         Change::Undelete(request) => encode_response(trash::undelete_files(transaction, &request, now)),
@@ -457,7 +464,6 @@ fn apply_change(
         }
         Change::ResetTimes(request) => encode_response(clock::reset_times(transaction, request, now)),
         Change::RecordClock(record) => {
-            clock::advance_record(transaction, record.time)?;
             tables::CLOCK.put_row(transaction, &(), &record);
             Ok(Bytes::new())
         }
@@ -477,6 +483,7 @@ fn apply_once(
     transaction: &mut dyn Transaction,
     command_version: ClusterVersion,
     Command { term, time, change }: Command,
+    boot_time: Option<BootTime>,
 ) -> Result<Reply> {
     let current_term = LEADER_TERM.get_row(transaction, &())?;
     if matches!(change, Change::BeginTerm { .. }) && current_term <= Some(term) {
@@ -492,9 +499,15 @@ fn apply_once(
         }
     }
     let mut is_final = true;
-    if new_request.is_some()
-        || matches!(change, Change::BeginTerm { .. } | Change::EndSession(_) | Change::PurgeFiles(..))
-    {
+    if let Some(boot_time) = boot_time {
+        service_clock::advance_clock(
+            transaction,
+            time,
+            boot_time,
+            matches!(change, Change::BeginTerm { .. }),
+        )?;
+    }
+    if new_request.is_some() || matches!(change, Change::EndSession(_)) {
         clock::advance_record(transaction, time)?;
     }
     let is_limited = change.is_limited_by_quotas();
@@ -548,8 +561,13 @@ impl StateMachine for MetadataStateMachine {
             return Ok(quota::charge_changed_files(transaction, None, apply)?.0);
         }
         check_schema_version(tag)?;
-        let result =
-            apply_once(transaction, ClusterVersion(tag), decode_value(body)?).and_then(|reply| Ok(reply?));
+        let version = ClusterVersion(tag);
+        let (command, boot_time) = if version.is_current() {
+            decode_value(body).map(|(command, boot_time)| (command, Some(boot_time)))?
+        } else {
+            (decode_value(body)?, None)
+        };
+        let result = apply_once(transaction, version, command, boot_time).and_then(|reply| Ok(reply?));
         Ok(encode_value(&convert_to_reply(result)?))
     }
 }

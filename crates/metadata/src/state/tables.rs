@@ -14,6 +14,7 @@ use super::clock::ClockRecord;
 use super::lock_index::{ClassKey, OwnerKey};
 use super::replies::{ClientRecord, Reply};
 use super::retentions::RetentionRecord;
+use super::service_clock::ServiceClock;
 use super::sessions::SessionRecord;
 use crate::namespace::import_entries::ImportedInode;
 use crate::namespace::imports::ImportRecord;
@@ -78,7 +79,7 @@ pub(crate) const TRASH_INDEX: Table<(FileId, FileId), u32> = Table::new(61);
 /// The first ID of each directory that was undeleted.
 pub(crate) const TRASH_KEYS: Table<FileId, FileId> = Table::new(62);
 pub(crate) const TRASH_ACCOUNTS: Table<AccountKey, Account> = Table::new(63);
-pub(crate) const TRASH_CLOCK: Table<(), std::time::Duration> = Table::new(67);
+pub(crate) const SERVICE_CLOCK: Table<(), ServiceClock> = Table::new(67);
 /// The files of each account, numbered from the oldest.
 pub(crate) const TRASH_QUEUES: Table<(AccountKey, u64), QueuedFile> = Table::new(64);
 pub(crate) const POLICIES: Table<Bytes, Policy> = Table::new(65);

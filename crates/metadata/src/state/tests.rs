@@ -11,8 +11,9 @@ use super::tables::{CLIENTS, REPLIES};
 use super::*;
 
 fn apply_in_term(view: &mut MemoryView, term: u64, change: Change) -> Reply {
-    let command =
-        Command { term, time: Timestamp::default(), change }.encode_command(ClusterVersion::CURRENT).unwrap();
+    let command = Command { term, time: Timestamp::default(), change }
+        .encode_command(ClusterVersion::CURRENT, BootTime(0))
+        .unwrap();
     decode_value(&view.apply_command(&MetadataStateMachine, &command).unwrap()).unwrap()
 }
 
@@ -258,7 +259,7 @@ fn commands_and_rows_keep_their_encoding() {
         schema.add_root::<V>(format_args!("{table:?}"));
     }
     let mut schema = Schema::default();
-    schema.add_root::<Command>("command");
+    schema.add_root::<Command>("command").add_root::<BootTime>("suffix of a command since version 5");
     // `REPLIES` holds these as bytes. The other stored responses are integers.
     schema.add_root::<Attributes>("stored response").add_root::<LockOutcome>("stored response");
     macro_rules! add_tables {
@@ -272,7 +273,7 @@ fn commands_and_rows_keep_their_encoding() {
         OPEN_FILES SWEEP_TIMER CLOCK CLOCK_STEPS
         IMPORTS SOURCE_INODES PUBLICATION_TIMES
         JOB_LIMITS
-        TRASH TRASH_INDEX TRASH_KEYS TRASH_ACCOUNTS TRASH_CLOCK TRASH_QUEUES POLICIES ACCESS_TRACKING_START
+        TRASH TRASH_INDEX TRASH_KEYS TRASH_ACCOUNTS SERVICE_CLOCK TRASH_QUEUES POLICIES ACCESS_TRACKING_START
     };
     assert_eq!(
         table_count,

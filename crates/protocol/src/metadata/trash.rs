@@ -1,5 +1,7 @@
 //! Removed files that can be recovered.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{FileId, Timestamp};
 
@@ -34,7 +36,10 @@ pub struct TrashEntry {
     pub uid: u32,
     /// A lower bound if the file is unsealed and its objects do not answer.
     pub size: u64,
+    /// By the cluster clock, which can step.
     pub removal_time: Timestamp,
+    /// The [`TrashPage::service_time`] of the removal. A later removal has a higher one.
+    pub service_time: Duration,
     /// The directory has another file with this name.
     pub is_name_in_use: bool,
 }
@@ -44,6 +49,8 @@ pub struct TrashPage {
     pub entries: Vec<TrashEntry>,
     /// `None` on the last page.
     pub next: Option<FileId>,
+    /// For how long leaders have served. Neither an outage nor a step of the cluster clock changes it.
+    pub service_time: Duration,
 }
 
 /// Gives each of the files that were removed from `directory` a name there, or else none of them. A directory gets a new

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use serde_json::json;
 use stripefs_cli_common::connection::ClusterSelector;
 use stripefs_cli_common::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileAccess, Location};
-use stripefs_layout::{FileId, Timestamp};
+use stripefs_layout::FileId;
 use stripefs_protocol::compute_checksum;
 use stripefs_protocol::metadata::{FileKind, MAX_TRASH_BATCH_SIZE, Name, TrashEntry, TrashQuery};
 use stripefs_terminal::output::{
@@ -71,8 +71,11 @@ pub struct UndeleteArguments {
     paths: Vec<Location>,
 }
 
-fn get_current_seconds() -> i64 {
-    Timestamp::from(SystemTime::now()).seconds
+/// A listed file. Its age comes from the leader's service time, which no step of a wall clock changes.
+struct RemovedFile {
+    entry: TrashEntry,
+    age: Duration,
+    listing_time: Instant,
 }
 
 fn join_name(directory: &Location, name: &Name) -> Location {
@@ -95,15 +98,20 @@ async fn list_entries(
     access: &FileAccess,
     directory: &Location,
     mut query: TrashQuery,
-) -> Result<Vec<TrashEntry>> {
-    let mut entries = Vec::new();
+) -> Result<Vec<RemovedFile>> {
+    let mut files = Vec::new();
     loop {
         let page = access.list_trash(directory, query).await?;
-        entries.extend(page.entries);
+        let listing_time = Instant::now();
+        files.extend(page.entries.into_iter().map(|entry| RemovedFile {
+            age: page.service_time.saturating_sub(entry.service_time),
+            entry,
+            listing_time,
+        }));
         query.after = page.next;
         if page.next.is_none() {
-            entries.sort_by_key(|entry| Reverse((entry.removal_time, entry.file)));
-            return Ok(entries);
+            files.sort_by_key(|RemovedFile { entry, .. }| Reverse((entry.service_time, entry.file)));
+            return Ok(files);
         }
     }
 }
@@ -114,7 +122,7 @@ async fn list_levels(
     access: &FileAccess,
     directory: &Location,
     is_recursive: bool,
-) -> Result<Vec<Vec<(Location, TrashEntry)>>> {
+) -> Result<Vec<Vec<(Location, RemovedFile)>>> {
     let (mut levels, mut parents) = (Vec::new(), vec![(directory.clone(), None)]);
     while !parents.is_empty() {
         let list_parent = async |(path, removed_directory)| {
@@ -131,10 +139,11 @@ async fn list_levels(
                 }
                 result => result?,
             };
-            level.extend(entries.into_iter().map(|entry| (join_name(&path, &entry.name), entry)));
+            level.extend(entries.into_iter().map(|file| (join_name(&path, &file.entry.name), file)));
         }
-        let directories = level.iter().filter(|(_, entry)| is_recursive && entry.kind == FileKind::Directory);
-        parents = directories.map(|(path, entry)| (path.clone(), Some(entry.file))).collect();
+        let directories =
+            level.iter().filter(|(_, file)| is_recursive && file.entry.kind == FileKind::Directory);
+        parents = directories.map(|(path, file)| (path.clone(), Some(file.entry.file))).collect();
         levels.push(level);
     }
     Ok(levels)
@@ -175,9 +184,9 @@ fn describe_kind(kind: FileKind) -> &'static str {
     }
 }
 
-fn format_row((path, entry): &(Location, TrashEntry)) -> [String; 6] {
+fn format_row((path, RemovedFile { entry, age, .. }): &(Location, RemovedFile)) -> [String; 6] {
     let owner = uzers::get_user_by_uid(entry.uid).map(|user| escape_path(Path::new(user.name())));
-    let age = get_current_seconds().saturating_sub(entry.removal_time.seconds).max(0);
+    let age = age.as_secs();
     [
         entry.file.0.to_string(),
         format!("{}:{:02}:{:02}", age / 3600, age / 60 % 60, age % 60),
@@ -188,7 +197,7 @@ fn format_row((path, entry): &(Location, TrashEntry)) -> [String; 6] {
     ]
 }
 
-fn format_json((path, entry): &(Location, TrashEntry)) -> String {
+fn format_json((path, RemovedFile { entry, age, .. }): &(Location, RemovedFile)) -> String {
     let line = json!({
         "id": entry.file.0,
         "path": path.get_argument().to_string_lossy(),
@@ -196,6 +205,7 @@ fn format_json((path, entry): &(Location, TrashEntry)) -> String {
         "uid": entry.uid,
         "size": entry.size,
         "removal_time": entry.removal_time.seconds,
+        "age_seconds": age.as_secs(),
     });
     escape_control_characters(&line.to_string()).to_string()
 }
@@ -230,7 +240,7 @@ async fn print_trash(access: &FileAccess, root: &Location, is_recursive: bool, i
 async fn discard_trash(access: &FileAccess, directory: &Location) -> Result<()> {
     for level in list_levels(access, directory, true).await?.iter().rev() {
         for batch in level.chunks(MAX_TRASH_BATCH_SIZE) {
-            access.discard_trash(directory, batch.iter().map(|(_, entry)| entry.file).collect()).await?;
+            access.discard_trash(directory, batch.iter().map(|(_, file)| file.entry.file).collect()).await?;
         }
     }
     Ok(())
@@ -256,11 +266,18 @@ impl TrashCommand {
 struct Recovery<'a> {
     arguments: &'a UndeleteArguments,
     access: FileAccess,
-    first_removal_seconds: i64,
+    start_time: Instant,
     recovered_count: std::cell::Cell<usize>,
 }
 
 impl Recovery<'_> {
+    /// `--within` counts from the command's start, however long a tree takes. It includes each file that `trash list`
+    /// showed with that age.
+    fn is_recent(&self, file: &RemovedFile) -> bool {
+        let age = file.age.saturating_sub(file.listing_time - self.start_time);
+        self.arguments.within.is_none_or(|seconds| age.as_secs() <= seconds.unsigned_abs())
+    }
+
     async fn list_recent_entries(
         &self,
         directory: &Location,
@@ -268,12 +285,9 @@ impl Recovery<'_> {
     ) -> Result<Vec<TrashEntry>> {
         let query =
             TrashQuery { name_checksum: name.map(|name| compute_checksum(&name.0)), ..Default::default() };
-        let mut entries = list_entries(&self.access, directory, query).await?;
-        entries.retain(|entry| {
-            entry.removal_time.seconds >= self.first_removal_seconds
-                && name.is_none_or(|name| *name == entry.name)
-        });
-        Ok(entries)
+        let files = list_entries(&self.access, directory, query).await?.into_iter();
+        let entries = files.filter(|file| self.is_recent(file)).map(|file| file.entry);
+        Ok(entries.filter(|entry| name.is_none_or(|name| *name == entry.name)).collect())
     }
 
     async fn undelete_files(&self, directory: &Location, entries: &[(FileId, Name)]) -> Result<()> {
@@ -363,7 +377,7 @@ impl UndeleteArguments {
         let recovery = Recovery {
             arguments: &self,
             access: FileAccess::new(selector, &self.paths),
-            first_removal_seconds: self.within.map_or(i64::MIN, |age| get_current_seconds() - age),
+            start_time: Instant::now(),
             recovered_count: Default::default(),
         };
         let mut failures = FailureCounter::default();

@@ -45,6 +45,17 @@ fn undelete_recovers_a_tree_that_a_process_still_has_open() {
 }
 
 #[test]
+fn undelete_within_an_age_omits_earlier_removals() {
+    let directory = SharedDirectory::create();
+    let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
+    fs::write(directory.get_path(0, "file"), "data").unwrap();
+    fs::remove_file(directory.get_path(0, "file")).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert_contains(&cluster.run_command(&format!("undelete --within 1s {root}")), "recovered: 0");
+    assert_contains(&cluster.run_command(&format!("undelete --within 1h {root}")), "recovered: 1");
+}
+
+#[test]
 fn undelete_recovers_any_version_that_a_rename_has_replaced() {
     let directory = SharedDirectory::create_as_root();
     let (cluster, root) = (&directory.cluster, format!("stripefs:/{}", directory.name));

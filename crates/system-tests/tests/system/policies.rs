@@ -226,6 +226,20 @@ async fn a_step_of_the_clock_makes_no_file_older() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeated_small_steps_make_no_file_older() {
+    let setup = Setup::start().await;
+    setup.add_policy("purge", setup.build_rule(PolicyAction::Purge, AGE_SECONDS)).await.unwrap();
+    write_file(&setup.client, ALICE, "/shared/file", 1, 1).await;
+    for step_count in 1..=(AGE_SECONDS - 5) / 2 {
+        setup.cluster.environment.set_wall_offset(4 * step_count);
+        sleep_seconds(2).await;
+    }
+    assert_eq!(setup.list_files().await, ["file"]);
+    sleep_seconds(2 * AGE_SECONDS).await;
+    assert!(setup.list_files().await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn archived_files_are_released_between_the_watermarks_and_the_oldest_first() {
     let setup = Setup::start().await;
     // The pool offers 48 MiB of data.

@@ -6,7 +6,7 @@ use stripefs_client::*;
 use stripefs_engine::Store;
 use stripefs_metadata::MetadataOptions;
 use stripefs_protocol::metadata::{GetMigrations, QuotaSubject, SetQuota};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
 
@@ -263,6 +263,49 @@ async fn a_listing_has_the_size_of_a_file_that_was_written_just_before_its_remov
         assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.size)), [UNIT, 3 * UNIT]);
         sleep_seconds(1).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn removals_keep_their_order_and_age_whatever_the_wall_clock_does() {
+    let cluster = Cluster::start().await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    let mut removals = Vec::new();
+    for (wall_offset, changes_leader) in [(3600, false), (0, false), (5, false), (7200, true), (0, true)] {
+        cluster.environment.set_wall_offset(wall_offset);
+        if changes_leader {
+            cluster.restart_metadata();
+        }
+        sleep_seconds(30).await;
+        let file = write_file(&client, ALICE, "/shared/file", 1, 1).await;
+        client.unlink_file(ALICE, shared, b"file").await.unwrap();
+        removals.push((file, Instant::now()));
+    }
+    cluster.environment.set_wall_offset(365 * 86_400);
+    sleep_seconds(7).await;
+    let mut page = client.list_trash(ALICE, shared, TrashQuery::default()).await.unwrap();
+    page.entries.sort_by_key(|entry| entry.service_time);
+    assert_eq!(page.entries.len(), removals.len());
+    for (entry, (file, removal_time)) in page.entries.iter().zip(removals) {
+        let (age, expected_age) = (page.service_time - entry.service_time, removal_time.elapsed());
+        assert_eq!(entry.file, file);
+        assert!(
+            age.abs_diff(expected_age) < Duration::from_secs(2),
+            "age={age:?}, expected={expected_age:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_leader_counts_no_retention() {
+    let options = MetadataOptions { trash_retention: Some(Duration::from_secs(60)), ..Default::default() };
+    let cluster = Cluster::start_with(options, |_, _| {}).await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    write_file(&client, ALICE, "/shared/file", 1, 1).await;
+    client.unlink_file(ALICE, shared, b"file").await.unwrap();
+    sleep_seconds(10).await;
+    cluster.environment.skip_boot_time(3600);
+    sleep_seconds(20).await;
+    assert_eq!(list_names(&client, ALICE, shared).await, ["file"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,7 +15,7 @@ use crate::namespace::access_times::{compute_max_lag, compute_resolution, get_tr
 use crate::namespace::find::{list_pool_targets, list_targets};
 use crate::namespace::imports::find_publication_time;
 use crate::namespace::{Inode, find_files};
-use crate::state::clock::{MAX_RECORD_DISTANCE, get_steps};
+use crate::state::service_clock::compute_cutoff;
 use crate::state::tables::INODES;
 
 pub(crate) struct Selector<'a> {
@@ -30,10 +30,9 @@ pub(crate) struct Selector<'a> {
 impl<'a> Selector<'a> {
     pub fn new(view: &dyn View, policy: &'a Policy, now: Timestamp) -> Result<Self> {
         let age_seconds = policy.rule.age_seconds;
-        // Only a purge does harm if it is early. Its margin covers a step that is too small to be recorded.
+        // Only a purge does harm if it is early.
         let cutoff_seconds = if policy.rule.action == PolicyAction::Purge {
-            let margin_seconds = (age_seconds / 8).min(MAX_RECORD_DISTANCE.as_secs() as u32);
-            get_steps(view)?.compute_cutoff(now.seconds, age_seconds.saturating_add(margin_seconds))
+            compute_cutoff(view, now, age_seconds)?
         } else {
             now.seconds.saturating_sub(age_seconds.into())
         };

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use stripefs_consensus::MemoryView;
-use stripefs_layout::ClusterVersion;
+use stripefs_layout::{BootTime, ClusterVersion};
 use stripefs_protocol::CapabilityKey;
 
 use super::*;
@@ -14,8 +14,11 @@ fn build_time(seconds: u64) -> Timestamp {
 
 fn apply_change(view: &mut MemoryView, seconds: u64, change: Change) {
     let command = Command { term: 1, time: build_time(seconds), change };
-    view.apply_command(&MetadataStateMachine, &command.encode_command(ClusterVersion::CURRENT).unwrap())
-        .unwrap();
+    view.apply_command(
+        &MetadataStateMachine,
+        &command.encode_command(ClusterVersion::CURRENT, BootTime(seconds * 1_000_000_000)).unwrap(),
+    )
+    .unwrap();
 }
 
 #[test]

@@ -39,7 +39,7 @@ pub(crate) struct Account {
 pub(crate) struct QueuedFile {
     pub file: FileId,
     pub removal_time: Timestamp,
-    /// The trash clock when its retention began: at the removal, or for an open file at its last close.
+    /// The service time at which its retention began: at the removal, or for an open file at its last close.
     pub queue_time: Duration,
     pub amount: u64,
 }

@@ -8,7 +8,7 @@ use stripefs_protocol::compute_checksum;
 use stripefs_protocol::metadata::{DiscardTrash, FileError, Name, Undelete, User};
 
 use super::accounts::{charge_account, discharge_accounts};
-use super::{QueuedFile, Resource, TrashRecord, find_removal_time, get_clock, get_trash_key};
+use super::{QueuedFile, Resource, TrashRecord, find_removal_time, get_trash_key};
 use crate::failure::{Result, require_condition};
 use crate::namespace::create::{allocate_inode, get_parent_of_new_name};
 use crate::namespace::directory::insert_entry;
@@ -16,6 +16,7 @@ use crate::namespace::extended_attributes::{delete_extended_attributes, move_ext
 use crate::namespace::lost_files::remove_privileges;
 use crate::namespace::permissions::{EXECUTE, WRITE};
 use crate::namespace::{Inode, get_inode};
+use crate::state::service_clock::get_command_time;
 use crate::state::tables::{
     INODES, ORPHAN_PARENTS, ORPHANS, TRASH, TRASH_INDEX, TRASH_KEYS, update_counters,
 };
@@ -43,6 +44,7 @@ pub(in crate::namespace) fn record_removal(
         name: name.clone(),
         remover_uid: user.uid,
         removal_time: now,
+        service_time: get_command_time(transaction)?,
         inode: None,
         queue_keys: Vec::new(),
     };
@@ -58,7 +60,7 @@ pub(in crate::namespace) fn store_inode(
     inode: Inode,
     pool_bytes: Vec<(Option<String>, u64)>,
 ) -> Result<()> {
-    let (file, removal_time, queue_time) = (inode.file, record.removal_time, get_clock(transaction)?);
+    let (file, removal_time, queue_time) = (inode.file, record.removal_time, get_command_time(transaction)?);
     let pools = pool_bytes.into_iter().map(|(pool, bytes)| (Resource::Pool(pool), bytes));
     for (resource, amount) in pools.chain([(Resource::Entries, 1)]) {
         let queued = QueuedFile { file, removal_time, queue_time, amount };

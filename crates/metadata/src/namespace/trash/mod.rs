@@ -16,13 +16,13 @@ pub(crate) use changes::{
 pub(super) use changes::{delete_record, record_removal, store_inode};
 pub(crate) use queries::list_trash;
 use serde::{Deserialize, Serialize};
-use stripefs_consensus::{StoreError, Transaction, View};
+use stripefs_consensus::{StoreError, View};
 use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::metadata::{Name, User};
 
 use super::Inode;
 use super::permissions::is_root;
-use crate::state::tables::{TRASH, TRASH_CLOCK, TRASH_KEYS};
+use crate::state::tables::{TRASH, TRASH_KEYS};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TrashRecord {
@@ -31,6 +31,8 @@ pub(crate) struct TrashRecord {
     name: Name,
     remover_uid: u32,
     removal_time: Timestamp,
+    /// The service time of the removal.
+    service_time: Duration,
     /// `None` while the file is an orphan.
     inode: Option<Inode>,
     /// Its row in the queue of each account of its owner that it is charged to.
@@ -57,16 +59,4 @@ pub(crate) fn find_trashed_inode(view: &dyn View, file: FileId) -> Result<Option
 /// Returns the value that [`evict_files`] compares, if the trash holds the inode of `file`.
 pub(crate) fn find_removal_time(view: &dyn View, file: FileId) -> Result<Option<Timestamp>, StoreError> {
     Ok(TRASH.get_row(view, &file)?.filter(|record| record.inode.is_some()).map(|record| record.removal_time))
-}
-
-/// Returns the time for which leaders have served while the trash had files. Neither an outage nor a step of the wall
-/// clock so shortens a retention.
-pub(crate) fn get_clock(view: &dyn View) -> Result<Duration, StoreError> {
-    Ok(TRASH_CLOCK.get_row(view, &())?.unwrap_or_default())
-}
-
-pub(crate) fn advance_clock(transaction: &mut dyn Transaction, step: Duration) -> Result<(), StoreError> {
-    let time = get_clock(transaction)?.saturating_add(step);
-    TRASH_CLOCK.put_row(transaction, &(), &time);
-    Ok(())
 }

@@ -2,6 +2,7 @@
 
 use stripefs_consensus::View;
 use stripefs_controller_state::get_file_summary;
+use stripefs_layout::BootTime;
 use stripefs_protocol::metadata::{FileError, ListTrash, TrashEntry, TrashPage};
 
 use super::get_trash_key;
@@ -9,6 +10,7 @@ use crate::failure::Result;
 use crate::namespace::directory::get_searchable_directory;
 use crate::namespace::permissions::{EXECUTE, READ};
 use crate::namespace::{find_entry, get_inode};
+use crate::state::service_clock::get_service_time;
 use crate::state::tables::{TRASH, TRASH_INDEX};
 
 /// Bounds the time for which a request occupies a thread.
@@ -18,12 +20,13 @@ const MAX_FILTERED_COUNT: usize = 16_384;
 /// A mount returns the reply as an extended attribute of at most 64 KiB.
 const MAX_REPLY_BYTES: usize = 60_000;
 /// Bounds the encoding of an entry without its name.
-const ENTRY_OVERHEAD_BYTES: usize = 48;
+const ENTRY_OVERHEAD_BYTES: usize = 64;
 
 /// Also returns the indexes of the entries whose size is only a lower bound.
 pub(crate) fn list_trash(
     view: &dyn View,
     ListTrash { user, directory, query }: &ListTrash,
+    boot_time: BootTime,
 ) -> Result<(TrashPage, Vec<usize>)> {
     let directory = match query.removed_directory {
         None => get_searchable_directory(view, user, *directory)?,
@@ -42,7 +45,11 @@ pub(crate) fn list_trash(
     let key = get_trash_key(view, directory.file)?;
     let limit = if query.name_checksum.is_some() { MAX_FILTERED_COUNT } else { MAX_VISITED_COUNT };
     let rows = TRASH_INDEX.scan_rows(view, &key, query.after.map(|file| (key, file)).as_ref(), limit)?;
-    let mut page = TrashPage { entries: Vec::new(), next: rows.get(limit - 1).map(|&((_, file), _)| file) };
+    let mut page = TrashPage {
+        entries: Vec::new(),
+        next: rows.get(limit - 1).map(|&((_, file), _)| file),
+        service_time: get_service_time(view, boot_time)?,
+    };
     let (mut reply_bytes, mut unsealed_indexes) = (0, Vec::new());
     for ((_, file), checksum) in rows {
         if query.name_checksum.is_some_and(|expected| expected != checksum) {
@@ -63,6 +70,7 @@ pub(crate) fn list_trash(
             uid: inode.uid,
             size: summary.map_or(0, |summary| summary.size),
             removal_time: record.removal_time,
+            service_time: record.service_time,
             is_name_in_use: find_entry(view, directory.file, &record.name)?.is_some(),
             name: record.name,
         });
