@@ -30,7 +30,7 @@ pub(crate) const ACL_FLAGS: InitFlags = InitFlags::FUSE_POSIX_ACL.union(InitFlag
 pub(crate) struct Dispatcher {
     file_system: Arc<FileSystem>,
     runner: Arc<RequestRunner>,
-    buffers: RequestBuffers,
+    buffers: Arc<RequestBuffers>,
 }
 
 impl Dispatcher {
@@ -39,7 +39,7 @@ impl Dispatcher {
         runner: Arc<RequestRunner>,
         buffers: RequestBuffers,
     ) -> Self {
-        Self { file_system, runner, buffers }
+        Self { file_system, runner, buffers: Arc::new(buffers) }
     }
 }
 
@@ -123,13 +123,13 @@ impl Dispatcher {
         waits: bool,
         reply: ReplyEmpty,
     ) {
-        let runner = self.runner.clone();
+        let (runner, buffers) = (self.runner.clone(), self.buffers.clone());
         run!(self, request, reply, RequestClass::Lock, |file_system, caller| {
             if lock.kind == LockKind::Unlock {
                 // A write names no owner of a `flock` or open file description lock.
                 runner.wait_for_writes(caller, node, None).await;
             }
-            file_system.set_lock(caller, handle, lock, waits).await
+            file_system.set_lock(caller, handle, lock, waits, &buffers).await
         });
     }
 
@@ -333,12 +333,15 @@ impl Filesystem for Dispatcher {
     ) {
         if let Some(preparation) = self.file_system.prepare_release(handle) {
             let record = self.file_system.record_unowned_handle(handle);
+            self.buffers.mark_recorded(request);
             return run!(self, request, reply, |file_system, _| {
                 let _guards = (record, preparation.await);
                 file_system.release(handle)
             });
         }
-        reply.respond(self.runner.run_in_runtime(|| self.file_system.release(handle)));
+        let result = self.runner.run_in_runtime(|| self.file_system.release(handle));
+        self.buffers.mark_recorded(request);
+        reply.respond(result);
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
@@ -419,7 +422,8 @@ impl Filesystem for Dispatcher {
     ) {
         let (kind, range) = (to_lock_kind(lock_type), to_lock_range(first_offset, last_offset));
         let lock = LockRequest { owner: owner.0, pid: 0, family: LockFamily::Fcntl, kind, range };
-        run!(self, request, reply, |file_system, caller| file_system.test_lock(caller, handle, lock).await);
+        let buffers = self.buffers.clone();
+        run!(self, request, reply, |file_system, caller| file_system.test_lock(caller, handle, lock, &buffers).await);
     }
 
     fn setlk(

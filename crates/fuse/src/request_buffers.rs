@@ -4,18 +4,22 @@
 //! `EIO` instead of keeping it for the next worker (`fuse_dev_do_read`).
 //!
 //! The kernel closes a file even if it aborts the request. So the next worker reads each thread's last request.
+//!
+//! The same pages show a release that one session thread has read, while another one handles a later request.
 
 use std::cell::Cell;
 use std::io;
 use std::ptr::NonNull;
 use std::sync::Barrier;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use fuser::{FileHandle, LockOwner, Request};
 use stripefs_handover::Store;
 
 use crate::device::RequestHeader;
 use crate::dispatch::MAX_REQUEST_SIZE;
+use crate::inspection::Thread;
 
 const FORGET_OPCODE: u32 = 2;
 const WRITE_OPCODE: u32 = 16;
@@ -27,6 +31,7 @@ const DEFAULT_MAX_PAGE_COUNT: usize = 256;
 /// fuser's buffers have the largest request's data, and 4 KiB for its headers.
 const MAX_POPULATED_SIZE: usize = MAX_REQUEST_SIZE as usize + (4 << 10);
 const MPOL_LOCAL: libc::c_long = 4;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 thread_local! {
     /// The request page of a session thread.
@@ -81,6 +86,8 @@ pub(crate) struct RequestBuffers {
     barrier: Barrier,
     store: Store,
     shared_page_count: AtomicUsize,
+    /// Of the thread of each request page, or 0.
+    thread_ids: Vec<AtomicU32>,
 }
 
 impl RequestBuffers {
@@ -90,6 +97,7 @@ impl RequestBuffers {
             barrier: Barrier::new(thread_count),
             store,
             shared_page_count: AtomicUsize::new(0),
+            thread_ids: Vec::from_iter((0..thread_count).map(|_| AtomicU32::new(0))),
         }
     }
 
@@ -109,15 +117,40 @@ impl RequestBuffers {
         // SAFETY: the buffer is longer than a page, and only this thread uses it.
         unsafe { self.store.map_request_page(index, buffer) }?;
         PAGE_INDEX.set(Some(index));
+        self.thread_ids[index].store(rustix::thread::gettid().as_raw_pid().unsigned_abs(), Ordering::SeqCst);
         Ok(())
     }
 
     /// Hides the calling thread's `FLUSH` or `WRITE` from the next worker, which could otherwise release later locks
-    /// or report a completed write as aborted.
+    /// or report a completed write as aborted. A `RELEASE` needs it once it is registered with its inode.
     pub(crate) fn mark_recorded(&self, request: &Request) {
         if let Some(index) = PAGE_INDEX.get() {
             self.store.get_header().recorded_request_ids[index]
                 .store(request.request_id().0, Ordering::SeqCst);
+        }
+    }
+
+    /// Returns the ID of the request in page `index`, and whether that is an unregistered release.
+    fn read_header(&self, index: usize) -> Option<(u64, bool)> {
+        let bytes = self.store.read_request_page::<16>(index).ok()?;
+        let id = u64::from_ne_bytes(bytes.as_chunks().0[1]);
+        let is_recorded = id == self.store.get_header().recorded_request_ids[index].load(Ordering::SeqCst);
+        Some((id, u32::from_ne_bytes(bytes.as_chunks().0[1]) == RELEASE_OPCODE && !is_recorded))
+    }
+
+    /// Returns once each release that a session thread has taken from the kernel so far is registered with its inode.
+    pub(crate) async fn wait_for_read_releases(&self) {
+        for (index, thread_id) in self.thread_ids.iter().enumerate() {
+            let thread = Thread(thread_id.load(Ordering::SeqCst));
+            let first_header = self.read_header(index);
+            // The kernel may still be copying a request into the page of a running thread.
+            while thread.is_running() == Some(true) && self.read_header(index) == first_header {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            let release = self.read_header(index).filter(|&(_, is_release)| is_release && thread.0 != 0);
+            while release.is_some() && self.read_header(index) == release {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
         }
     }
 

@@ -34,13 +34,15 @@ impl Store {
         Ok(())
     }
 
+    /// Returns the first `N` bytes of request page `index`.
+    pub fn read_request_page<const N: usize>(&self, index: usize) -> io::Result<[u8; N]> {
+        let mut bytes = [0; N];
+        rustix::io::pread(&self.0.memory, &mut bytes, get_page_offset(index))?;
+        Ok(bytes)
+    }
+
     /// Returns the first `N` bytes of each request page.
     pub fn read_request_pages<const N: usize>(&self) -> io::Result<Vec<[u8; N]>> {
-        let read_page = |index| {
-            let mut bytes = [0; N];
-            rustix::io::pread(&self.0.memory, &mut bytes, get_page_offset(index))?;
-            Ok(bytes)
-        };
-        (0..REQUEST_PAGE_COUNT).map(read_page).collect()
+        (0..REQUEST_PAGE_COUNT).map(|index| self.read_request_page(index)).collect()
     }
 }

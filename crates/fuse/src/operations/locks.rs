@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle};
-use stripefs_client::{FileLock, LockKind, LockRequest};
+use stripefs_client::{Error, FileError, FileLock, LockKind, LockRequest};
 use stripefs_layout::MAX_FILE_SIZE;
 use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
+use tokio::sync::watch;
 
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
@@ -15,6 +16,7 @@ use crate::handles::OpenFile;
 use crate::kernel_inode::find_distance_from_end;
 use crate::lock_waits::LockWait;
 use crate::request::Caller;
+use crate::request_buffers::RequestBuffers;
 
 /// The kernel's last offset of a lock that covers any growth of the file.
 const MAX_LOCK_OFFSET: u64 = i64::MAX as u64;
@@ -29,24 +31,42 @@ pub(crate) fn to_fuse_lock_range(range: &Range<u64>) -> (u64, u64) {
     (range.start.min(MAX_LOCK_OFFSET), range.end.saturating_sub(1).min(MAX_LOCK_OFFSET))
 }
 
-fn to_lock_errno(error: stripefs_client::Error) -> Errno {
+fn to_lock_errno(error: Error) -> Errno {
     match error {
         // `EAGAIN` would claim a conflict.
-        stripefs_client::Error::Unreachable { .. } => Errno::ENOLCK,
+        Error::Unreachable { .. } => Errno::ENOLCK,
         error => to_errno(error),
     }
 }
 
-/// Waits for the releases of descriptors that this mount's programs have already closed.
-async fn wait_for_pending_releases(open_file: &OpenFile, is_soft: bool) -> Result<()> {
-    let mut count = open_file.inode.pending_release_count.subscribe();
-    // The handle keeps the sender alive.
-    let wait = async { _ = count.wait_for(|count| *count == 0).await };
-    if is_soft {
-        return tokio::time::timeout(UNREACHABLE_TIMEOUT, wait).await.map_err(|_| Errno::ENOLCK);
+/// Orders a lock request behind the releases of descriptors that this mount's programs have already closed.
+struct ReleaseBarrier {
+    pending_count: watch::Receiver<usize>,
+    is_soft: bool,
+}
+
+impl ReleaseBarrier {
+    fn new(open_file: &OpenFile, is_soft: bool) -> Self {
+        Self { pending_count: open_file.inode.pending_release_count.subscribe(), is_soft }
     }
-    wait.await;
-    Ok(())
+
+    async fn wait_for_releases(&mut self) -> Result<()> {
+        // The handle keeps the sender alive.
+        let wait = async { _ = self.pending_count.wait_for(|count| *count == 0).await };
+        if self.is_soft {
+            return tokio::time::timeout(UNREACHABLE_TIMEOUT, wait).await.map_err(|_| Errno::ENOLCK);
+        }
+        wait.await;
+        Ok(())
+    }
+
+    /// The request may have overtaken a release on another session thread. Waits for that release, and returns whether
+    /// there may have been one. Only a request that has found a conflict bears this cost.
+    async fn wait_for_overtaken_release(&mut self, buffers: &RequestBuffers) -> Result<bool> {
+        buffers.wait_for_read_releases().await;
+        let has_release = self.pending_count.has_changed().unwrap_or(false);
+        self.wait_for_releases().await.map(|()| has_release)
+    }
 }
 
 /// Converts a range that the kernel has computed from an inflated size.
@@ -74,14 +94,17 @@ impl FileSystem {
         caller: &Caller,
         handle: FileHandle,
         request: LockRequest,
+        buffers: &RequestBuffers,
     ) -> Result<Option<FileLock>> {
         let open_file = self.files.get(handle)?;
-        wait_for_pending_releases(&open_file, self.options.is_soft).await?;
-        open_file
-            .file
-            .test_lock(deflate_range(caller, &open_file, request).await?)
-            .await
-            .map_err(to_lock_errno)
+        let mut barrier = ReleaseBarrier::new(&open_file, self.options.is_soft);
+        barrier.wait_for_releases().await?;
+        let request = deflate_range(caller, &open_file, request).await?;
+        let conflict = open_file.file.test_lock(request.clone()).await.map_err(to_lock_errno)?;
+        if conflict.is_some() && barrier.wait_for_overtaken_release(buffers).await? {
+            return open_file.file.test_lock(request).await.map_err(to_lock_errno);
+        }
+        Ok(conflict)
     }
 
     /// Any signal ends a wait with `EINTR`, as on a local file system.
@@ -91,11 +114,13 @@ impl FileSystem {
         handle: FileHandle,
         request: LockRequest,
         waits: bool,
+        buffers: &RequestBuffers,
     ) -> Result<()> {
         let open_file = self.files.get(handle)?;
         let waits = waits && request.kind != LockKind::Unlock;
+        let mut barrier = ReleaseBarrier::new(&open_file, self.options.is_soft);
         let prepare_request = async {
-            wait_for_pending_releases(&open_file, self.options.is_soft).await?;
+            barrier.wait_for_releases().await?;
             open_file.inode.has_had_locks.store(true, Ordering::SeqCst);
             let request = deflate_range(caller, &open_file, request).await?;
             if request.kind != LockKind::Exclusive {
@@ -127,7 +152,13 @@ impl FileSystem {
             let result = open_file.file.wait_for_lock(request, caller.wait_for_interrupt());
             self.lock_waits.run_wait(caller, wait, result).await
         } else {
-            open_file.file.set_lock(request).await
+            let result = open_file.file.set_lock(request.clone()).await;
+            let is_refused = matches!(result, Err(Error::File(FileError::WouldBlock)));
+            if is_refused && barrier.wait_for_overtaken_release(buffers).await? {
+                open_file.file.set_lock(request).await
+            } else {
+                result
+            }
         };
         result.map_err(to_lock_errno)
     }

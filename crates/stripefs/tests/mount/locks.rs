@@ -11,6 +11,7 @@ use rustix::fs::{FlockOperation, flock};
 use stripefs_local::{ClusterOptions, NodeKind, ServerOptions};
 
 use crate::fixture::CommandRunner;
+use crate::reply_trap::run_during_release;
 use crate::support::*;
 use crate::system_calls::*;
 use crate::threads::*;
@@ -128,6 +129,19 @@ fn paused_holder_is_fenced_once_its_session_has_expired() {
         assert_eq!(read_content(&successor), b"fresh");
         drop(holder);
         cluster.open_file(0, "file").write_all_at(b"F", 0).unwrap();
+    });
+}
+
+#[test]
+fn a_request_that_overtakes_a_release_finds_no_conflict() {
+    crate::workers::run_with_cluster("defaults", |cluster| {
+        let [first, second, other] = [(); 3].map(|()| cluster.open_file(0, "file"));
+        flock(&first, FlockOperation::LockExclusive).unwrap();
+        run_during_release(cluster, first, || flock(&other, FlockOperation::NonBlockingLockExclusive))
+            .unwrap();
+        control_lock(&second, F_OFD_SETLK, F_WRLCK, 0..1).unwrap();
+        let conflict = run_during_release(cluster, second, || control_lock(&other, F_GETLK, F_WRLCK, 0..1));
+        assert_eq!(i32::from(conflict.unwrap().l_type), F_UNLCK);
     });
 }
 

@@ -1,9 +1,11 @@
-//! Kills a mount's worker between a request's last effect and its reply.
+//! Kills a mount's worker between a request's last effect and its reply, or stops a thread that has read a release.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::sync::mpsc;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use crate::support::TestCluster;
 use crate::workers::MOUNT;
@@ -12,6 +14,8 @@ use crate::workers::MOUNT;
 const REPLY_HEADER_SIZE: u32 = 16;
 const PTRACE_GET_SYSCALL_INFO: libc::c_long = 0x420e;
 const PTRACE_SYSCALL_INFO_ENTRY: u64 = 1;
+const RELEASE_OPCODE: u64 = 18;
+const RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 fn call_ptrace(request: libc::c_long, thread_id: i32, address: usize, data: usize) {
     // SAFETY: the only request that writes to this process gets a buffer and its size.
@@ -19,9 +23,8 @@ fn call_ptrace(request: libc::c_long, thread_id: i32, address: usize, data: usiz
     unsafe { libc::syscall(libc::SYS_ptrace, request, thread_id, address, data) };
 }
 
-/// Returns whether the stopped thread is entering a `writev` of a FUSE reply with `errno`.
-fn is_sending_reply(memory: &File, thread_id: i32, errno: i32) -> bool {
-    // `ptrace_syscall_info`: the kind of stop, two registers, the call's number and its arguments.
+/// Returns `ptrace_syscall_info`: the kind of stop, two registers, the call's number and its arguments.
+fn get_call_info(thread_id: i32) -> [u64; 11] {
     let mut info = [0u64; 11];
     call_ptrace(
         PTRACE_GET_SYSCALL_INFO,
@@ -29,10 +32,37 @@ fn is_sending_reply(memory: &File, thread_id: i32, errno: i32) -> bool {
         size_of_val(&info),
         info.as_mut_ptr().expose_provenance(),
     );
-    let read_word = |address| {
-        let mut bytes = [0; 8];
-        memory.read_exact_at(&mut bytes, address).ok().map(|()| u64::from_le_bytes(bytes))
-    };
+    info
+}
+
+fn read_word(memory: &File, address: u64) -> Option<u64> {
+    let mut bytes = [0; 8];
+    memory.read_exact_at(&mut bytes, address).ok().map(|()| u64::from_le_bytes(bytes))
+}
+
+/// Stops all threads of the process, and returns its memory.
+fn attach_process(process_id: i32) -> File {
+    // `/proc/PID/mem` belongs to the real user.
+    // SAFETY: the call has no preconditions.
+    unsafe { libc::setfsuid(libc::geteuid()) };
+    let memory = File::open(format!("/proc/{process_id}/mem")).unwrap();
+    for entry in fs::read_dir(format!("/proc/{process_id}/task")).unwrap() {
+        let thread_id = entry.unwrap().file_name().to_str().unwrap().parse().unwrap();
+        call_ptrace(libc::PTRACE_SEIZE as _, thread_id, 0, libc::PTRACE_O_TRACESYSGOOD as usize);
+        call_ptrace(libc::PTRACE_INTERRUPT as _, thread_id, 0, 0);
+    }
+    memory
+}
+
+fn resume_thread(thread_id: i32, status: i32) {
+    let signal = libc::WSTOPSIG(status) & 0x7f;
+    let delivered_signal = if signal == libc::SIGTRAP { 0 } else { signal };
+    call_ptrace(libc::PTRACE_SYSCALL as _, thread_id, 0, delivered_signal as usize);
+}
+
+/// Returns whether the stopped thread is entering a `writev` of a FUSE reply with `errno`.
+fn is_sending_reply(memory: &File, thread_id: i32, errno: i32) -> bool {
+    let (info, read_word) = (get_call_info(thread_id), |address| read_word(memory, address));
     let expected_header = u64::from(REPLY_HEADER_SIZE) | u64::from((-errno).cast_unsigned()) << 32;
     (info[0] & 0xff, info[3]) == (PTRACE_SYSCALL_INFO_ENTRY, libc::SYS_writev as u64)
         && read_word(info[5]).and_then(read_word) == Some(expected_header)
@@ -40,12 +70,7 @@ fn is_sending_reply(memory: &File, thread_id: i32, errno: i32) -> bool {
 
 /// Returns whether it has killed the worker. It returns once the worker has ended.
 fn trace_worker(process_id: i32, errno: i32, on_attach: impl FnOnce()) -> bool {
-    let memory = File::open(format!("/proc/{process_id}/mem")).unwrap();
-    for entry in fs::read_dir(format!("/proc/{process_id}/task")).unwrap() {
-        let thread_id = entry.unwrap().file_name().to_str().unwrap().parse().unwrap();
-        call_ptrace(libc::PTRACE_SEIZE as _, thread_id, 0, libc::PTRACE_O_TRACESYSGOOD as usize);
-        call_ptrace(libc::PTRACE_INTERRUPT as _, thread_id, 0, 0);
-    }
+    let memory = attach_process(process_id);
     on_attach();
     let (mut status, mut is_killed) = (0, false);
     // SAFETY: `status` is valid. `__WNOTHREAD` leaves the children of other threads alone.
@@ -54,9 +79,7 @@ fn trace_worker(process_id: i32, errno: i32, on_attach: impl FnOnce()) -> bool {
             // SAFETY: the call has no preconditions.
             is_killed = unsafe { libc::kill(process_id, libc::SIGKILL) } == 0;
         } else if !is_killed {
-            let signal = libc::WSTOPSIG(status) & 0x7f;
-            let delivered_signal = if signal == libc::SIGTRAP { 0 } else { signal };
-            call_ptrace(libc::PTRACE_SYSCALL as _, thread_id, 0, delivered_signal as usize);
+            resume_thread(thread_id, status);
         }
     }
     is_killed
@@ -66,15 +89,54 @@ fn trace_worker(process_id: i32, errno: i32, on_attach: impl FnOnce()) -> bool {
 pub fn kill_worker_before_reply<T>(cluster: &TestCluster, errno: i32, call: impl FnOnce() -> T) -> T {
     let process_id = cluster.get_worker_id(MOUNT).unwrap();
     let (sender, receiver) = mpsc::channel();
-    let tracer = thread::spawn(move || {
-        // `/proc/PID/mem` belongs to the real user.
-        // SAFETY: the call has no preconditions.
-        unsafe { libc::setfsuid(libc::geteuid()) };
-        trace_worker(process_id, errno, || sender.send(()).unwrap())
-    });
+    let tracer = thread::spawn(move || trace_worker(process_id, errno, || sender.send(()).unwrap()));
     receiver.recv().unwrap();
     let result = call();
     crate::support::wait_until("the worker is killed", || tracer.is_finished());
     assert!(tracer.join().unwrap());
+    result
+}
+
+/// Calls `notify` once it has attached, and again once a thread has read a release. That thread stays stopped until the
+/// calling thread's exit detaches it.
+fn stop_release_thread(process_id: i32, notify: impl Fn()) {
+    let (memory, mut read_buffers) = (attach_process(process_id), HashMap::new());
+    notify();
+    let (mut status, mut deadline) = (0, None);
+    while deadline.is_none_or(|deadline| Instant::now() < deadline) {
+        // SAFETY: `status` is valid.
+        let thread_id =
+            unsafe { libc::waitpid(-1, &mut status, libc::__WALL | libc::__WNOTHREAD | libc::WNOHANG) };
+        assert!(thread_id >= 0, "the worker has exited");
+        if thread_id == 0 {
+            thread::sleep(Duration::from_micros(100));
+            continue;
+        }
+        let info = get_call_info(thread_id);
+        if (info[0] & 0xff, info[3]) == (PTRACE_SYSCALL_INFO_ENTRY, libc::SYS_read as u64) {
+            read_buffers.insert(thread_id, info[5]);
+        } else if let Some(address) = read_buffers.remove(&thread_id)
+            // `fuse_in_header` begins with the length, which the call has returned, and the opcode.
+            && read_word(&memory, address) == Some(info[3] | RELEASE_OPCODE << 32)
+            && deadline.is_none()
+        {
+            deadline = Some(Instant::now() + RELEASE_DELAY);
+            notify();
+            continue;
+        }
+        resume_thread(thread_id, status);
+    }
+}
+
+/// Closes `file` of the first mount, and runs `call` while the thread that has read the release is stopped.
+pub fn run_during_release<T>(cluster: &TestCluster, file: File, call: impl FnOnce() -> T) -> T {
+    let process_id = cluster.get_worker_id(MOUNT).unwrap();
+    let (sender, receiver) = mpsc::channel();
+    let tracer = thread::spawn(move || stop_release_thread(process_id, || sender.send(()).unwrap()));
+    receiver.recv().unwrap();
+    drop(file);
+    receiver.recv().unwrap();
+    let result = call();
+    tracer.join().unwrap();
     result
 }
