@@ -144,7 +144,7 @@ impl Leader {
     /// Returns the next orphans that nobody has open, and that nobody can open or undelete from now on.
     fn begin_orphan_deletion(&self) -> Vec<FileId> {
         let (files, undeleted_files): (Vec<_>, Vec<_>) = self.with_sessions(|table| {
-            if !table.is_recovered() {
+            if !table.can_delete_orphans() {
                 return Default::default();
             }
             // An undelete holds a lock until it is applied, so this view has each one that `begin_deletion` could miss.

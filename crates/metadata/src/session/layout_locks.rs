@@ -50,7 +50,7 @@ pub(crate) struct LayoutLockIndex {
     /// Each with the last request that could be its creator.
     orphan_candidates: Vec<(FileId, GrantId)>,
     locked_orphans: FxHashSet<FileId>,
-    /// The number of expired sessions for which each file is retained.
+    /// The number of expired or unreasserted sessions for which each file is retained.
     retention_counts: FxHashMap<FileId, usize>,
     /// Orphans whose deletion is proposed. They take no new locks.
     deleted_orphans: FxHashSet<FileId>,

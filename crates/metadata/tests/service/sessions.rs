@@ -139,7 +139,7 @@ async fn the_open_files_of_an_expired_session_survive_leader_changes_until_its_e
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_leader_deletes_nothing_until_every_session_has_reasserted() {
+async fn a_new_leader_deletes_nothing_until_every_live_session_has_reasserted() {
     let fixture = Fixture::start();
     let (held, unused) = (fixture.create_file(ROOT, "held").await, fixture.create_file(ROOT, "unused").await);
     let session = fixture.open_session(1).await;
@@ -161,6 +161,24 @@ async fn a_new_leader_deletes_nothing_until_every_session_has_reasserted() {
         &[LayoutLockUpdate { file: held, lock: None, page_lease: None }],
     )
     .await;
+    assert!(is_deleted_soon(&fixture, held).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_session_keeps_only_its_own_files_under_a_new_leader() {
+    let fixture = Fixture::start();
+    let (held, unused) = (fixture.create_file(ROOT, "held").await, fixture.create_file(ROOT, "unused").await);
+    let session = fixture.open_session(1).await;
+    fixture.reassert_locks(session, &[]).await.unwrap();
+    open_file(&fixture, session, held, 4).await;
+    fixture.change_leader();
+    fixture.unlink_file(ROOT, "held").await;
+    fixture.unlink_file(ROOT, "unused").await;
+    sleep(4 * SECOND).await;
+    assert!(is_deleted_soon(&fixture, unused).await);
+    assert!(!is_deleted_soon(&fixture, held).await);
+
+    fixture.reassert_locks(session, &[]).await.unwrap();
     assert!(is_deleted_soon(&fixture, held).await);
 }
 

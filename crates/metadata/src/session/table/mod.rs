@@ -171,13 +171,18 @@ impl SessionTable {
         }
     }
 
-    /// Returns whether the table has every lock that a client holds. Nothing is freed until it has.
+    /// Returns whether the table has every lock that a client holds. No old replica is freed until it has.
     pub fn is_recovered(&self) -> bool {
         self.unknown_session_count == 0 && self.recovery_time_left.is_zero()
     }
 
+    /// The listed files of a silent session are retained, so other orphans need not wait for its expiry.
+    pub fn can_delete_orphans(&self) -> bool {
+        self.is_recovered() || !self.may_have_unknown_writers()
+    }
+
     /// Returns whether a session that is not silent may still reassert a lock for writing. A seal is always safe, so
-    /// unlike a deletion it need not wait for the expiry of a dead client.
+    /// it need not wait for the expiry of a dead client.
     pub fn may_have_unknown_writers(&self) -> bool {
         !self.recovery_time_left.is_zero() || self.awaited_session_count > 0
     }
@@ -220,7 +225,8 @@ impl SessionTable {
 
     /// Returns whether the client has closed the session.
     pub fn remove_session(&mut self, id: SessionId) -> bool {
-        let Some(session) = self.sessions.remove(&id) else { return false };
+        let Some(mut session) = self.sessions.remove(&id) else { return false };
+        session.open_files.release_inherited_files(&mut self.locks);
         self.unknown_session_count -= usize::from(session.has_unknown_locks);
         self.earlier_term_session_count -= usize::from(session.is_of_earlier_term);
         self.page_leases.forget_unknown_leases(id, &session);

@@ -9,6 +9,7 @@ use stripefs_layout::{FileId, SessionId};
 use stripefs_protocol::metadata::MetadataError;
 
 use super::{SessionTable, get_live_session};
+use crate::session::layout_locks::LayoutLockIndex;
 use crate::state::open_files::OpenFileUpdate;
 
 /// Bounds the delay of the commands behind a batch.
@@ -22,6 +23,8 @@ pub(super) struct OpenFileList {
     /// The files that the next trim examines.
     trim_candidates: BTreeSet<FileId>,
     last_removal_number: u64,
+    /// The list at the start of the term. These files are retained until the client reasserts its locks.
+    inherited_files: Vec<FileId>,
 }
 
 impl OpenFileList {
@@ -31,6 +34,10 @@ impl OpenFileList {
 
     pub(super) fn record_close(&mut self, file: FileId) {
         self.trim_candidates.extend(self.files.contains_key(&file).then_some(file));
+    }
+
+    pub(super) fn release_inherited_files(&mut self, locks: &mut LayoutLockIndex) {
+        std::mem::take(&mut self.inherited_files).into_iter().for_each(|file| locks.release_file(file));
     }
 
     fn remove_files(&mut self, queue: &mut UpdateQueue, session: SessionId, files: BTreeSet<FileId>) {
@@ -73,6 +80,8 @@ impl SessionTable {
     pub fn load_open_files(&mut self, id: SessionId, files: Vec<FileId>) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         session.open_files.files.extend(files.iter().map(|&file| (file, 0)));
+        files.iter().for_each(|&file| self.locks.retain_file(file));
+        session.open_files.inherited_files.extend(&files);
         session.open_files.trim_candidates.extend(files);
     }
 

@@ -125,6 +125,7 @@ impl SessionTable {
         }
         let session = get_live_session(&mut self.sessions, request.session)?;
         session.has_renewed = true;
+        session.open_files.release_inherited_files(&mut self.locks);
         self.page_leases.forget_unknown_leases(request.session, session);
         self.unknown_session_count -= usize::from(std::mem::take(&mut session.has_unknown_locks));
         Ok(Some(new_files))
