@@ -1,7 +1,7 @@
 # Where the time goes on hard disks
 
 **Conclusion.** The disks are busy for nearly 90% of the main job, and it has no long tail. Records of 1 MiB are within 1.6 times the limit. Records of 47,008 bytes
-are 5.9 times from it, because each call waits for about seven flushes, and a first fill writes each byte twice. No option below removed either cause.
+are 5.9 times from it, because each disk flushes about six times during one call, and a first fill writes each byte twice. No option below removed either cause.
 One fix gives eight aggregators 45% more.
 
 All runs use eight [modelled disks](../bench/disks/README.md) (`fifo`, XFS) on an otherwise idle machine with 32 vCPUs, which two to six clusters shared. Rates are MiB/s.
@@ -37,7 +37,7 @@ Up to the time at which 90% of the ranks have written, the shares differ by one 
 
 - **Nobody is last.** The ranks from 90% to the last take 1% of the time. With 1 MiB, the rate halves in the last second, in which each `fsync` [waits for its mount's writes](bugs/fsync_convoy_stalls_writes.md).
 - **The drain's copy** is 7% of the bytes of the six disks, and the limit includes it. Its side effects cost more. Each change of the metadata rewrites the labels, with two seeks and a flush,
-  four times a second. With small records, the copies end the prewriting for about 8 s, and seeks rise from 8 to 30% of the time.
+  four times a second. With small records, seeks rise from 8 to 30% of the time for about 8 s, probably because the copies end the prewriting.
 - **The start.** With 1 MiB, the disks transfer for 20% of the first 0.5 s and 50% of the next, while the link windows grow from 2 MiB. Later it is 70 to 75%.
 - **A small call** waits for the running flush and its own, on the slowest of five disks and then of two. That is 3.5 flushes by calculation, and the wait for its batch adds more.
   All calls also stall during the zeros, for 130 to 220 ms of each 500.
@@ -70,15 +70,15 @@ Unless a range is given, each figure is one run. Equal runs differed by up to 5%
 | With flash: a destage starts at 4 or 6 times an append's cost instead of 2; 786 to 812 without | 745, 791 |
 
 **Eight aggregators of 16 MiB: 519 (512–525) against 359 (330–387).** Their disks were idle for a third of the time. Each flush had counted as an append that zeros would save, but
-over half were flushes of references, which overwrite the zeros after an append anyway. So some disks prewrote and others did not, and a call waited for both kinds.
+many were flushes of references, which overwrite the zeros after an append anyway. So some disks prewrote and others did not, and a call waited for both kinds.
 With 3 GiB, zeros on all disks gave 380, zeros on none 474, and the old rule 374. Now a flush counts by the share of such flushes that would append, and zeros cost 2.2 times their transfer
-instead of 1.5. That factor is an estimate from two points: zeros gain 13% at about 1.4 MiB for each append, and lose 20% at about 5.5 MiB.
+instead of 1.5. That factor is an estimate from two points: zeros gain 13% at about 1.8 MiB for each append, and lose 20% at about 5 MiB.
 
 ## Wrong guesses
 
 - The earlier gain of batches of 1 MiB, 206 against 191, was from a loaded machine. It does not exist on an idle one.
 - By calculation, flushes at common times would make a call take two instead of 3.5, for about 280. The median call stayed at 73 ms. We did not trace which flushes the calls missed.
-- One set of runs had a busy host, which delayed the virtual CPUs by up to 7 s each second. It gave 114 to 173 for small records, and is discarded.
+- One set of runs had a busy host, for which up to 7 virtual CPUs waited on average. It gave 114 to 173 for small records, and is discarded.
 
 ## What stands in the way
 
