@@ -38,7 +38,7 @@ OPENER_PROGRAM = """
 import os, sys
 os.mkdir(sys.argv[1])
 for index in range(int(sys.argv[2])):
-    os.write(os.open(f"{sys.argv[1]}/{index}", os.O_WRONLY | os.O_CREAT), bytes(1024))
+    os.write(os.open(f"{sys.argv[1]}/{index}", os.O_WRONLY | os.O_CREAT | int(sys.argv[3])), bytes(1024))
 print(flush=True)
 sys.stdin.read()
 """
@@ -152,11 +152,11 @@ def start_writers(cluster: Any, options: argparse.Namespace) -> list[Any]:
     return [network_cluster.Probe(functools.partial(write_record, rank, create_indexes()), 0) for rank in range(options.writer_count)]
 
 
-def open_files(cluster: Any, file_count: int) -> list[subprocess.Popen[bytes]]:
+def open_files(cluster: Any, file_count: int, flags: int) -> list[subprocess.Popen[bytes]]:
     """Returns processes that together have written file_count files on each mount, and keep them open."""
     starts = range(0, file_count, FILES_PER_OPENER)
     arguments = [
-        [f"{mount}/open-{index}-{start}", str(min(FILES_PER_OPENER, file_count - start))]
+        [f"{mount}/open-{index}-{start}", str(min(FILES_PER_OPENER, file_count - start)), str(flags)]
         for index, mount in enumerate(cluster.mounts)
         for start in starts
     ]
@@ -248,7 +248,7 @@ def run_jobs(options: argparse.Namespace) -> int:
 def run_faults(options: argparse.Namespace) -> int:
     cluster = PinnedCluster(server_count=options.server_count, mount_count=options.mount_count)
     network_cluster.run_shell(f"dd if=/dev/urandom of={cluster.mounts[0]}/other bs=1M count={OTHER_FILE_MIB} status=none")
-    _openers = open_files(cluster, options.open_file_count)
+    _openers = open_files(cluster, options.open_file_count, os.O_APPEND if options.open_for_append else 0)
     probes = {"write": start_writers(cluster, options)} | start_small_calls(cluster)
     if options.migrate:
         arguments = itertools.cycle([["-c", 3], [], ["-c", 5], []])
@@ -263,6 +263,7 @@ def main() -> None:
     parser.add_argument("scratch_directory")
     parser.add_argument("faults", nargs="*", metavar="FAULT", help=f"by default all: {', '.join(FAULTS)}")
     parser.add_argument("--migrate", action="store_true", help="restripe and migrate the checkpoint continuously")
+    parser.add_argument("--open-for-append", action="store_true", help="use O_APPEND for the files of --open-file-count")
     parser.add_argument("--jobs", action="store_true", help="measure a limited job, and small jobs beside the checkpoint, without faults")
     for name, default, description in [
         ("writer-count", 512, "threads that write the checkpoint"),
@@ -282,7 +283,7 @@ def main() -> None:
         parser.error(f"unknown faults {sorted(unknown_faults)}")
     run_count = len(options.faults or FAULTS) * options.repeat_count
     os.environ["SLURM_JOB_ID"] = "100"
-    network_cluster.run_in_namespaces(lambda: (run_jobs if options.jobs else run_faults)(options), timeout=90 + run_count * (options.seconds + 40))
+    network_cluster.run_in_namespaces(lambda: (run_jobs if options.jobs else run_faults)(options), timeout=90 + options.open_file_count // 50 + run_count * (options.seconds + 40))
 
 
 main()

@@ -5,9 +5,19 @@ import functools
 import itertools
 import os
 import signal
+import subprocess
+import sys
 import time
 
-from network_cluster import MIB, Probe, run_shell
+from network_cluster import (
+    BINARY_PATH,
+    IS_CONTROL,
+    MIB,
+    SCRATCH_DIRECTORY,
+    SOURCE_DIRECTORY,
+    Probe,
+    run_shell,
+)
 
 STALL_LIMIT_SECONDS = 5
 
@@ -69,3 +79,12 @@ def report_longest_call(probes):
     seconds, call_count = max(probe.get_longest_seconds() for probe in probes), sum(len(probe.calls) for probe in probes)
     print(f"expected: each of {call_count} calls takes under {STALL_LIMIT_SECONDS} s; actual: the longest took {seconds} s")
     return int(seconds > STALL_LIMIT_SECONDS)
+
+
+def run_fault_benchmark(fault, *options):
+    """Runs bench/faults with fault, or without one for --control. Prints a case's last line, and returns its exit status."""
+    script_path = os.path.join(SOURCE_DIRECTORY, "../../../bench/faults/run_faults.py")
+    command = [sys.executable, script_path, BINARY_PATH, SCRATCH_DIRECTORY, "none" if IS_CONTROL else fault, *options]
+    result = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
+    print(f"{result.stdout}expected: each call takes under {STALL_LIMIT_SECONDS} s; actual: {result.stdout.rpartition('slowest: ')[2].strip()}")
+    return result.returncode
