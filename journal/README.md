@@ -57,6 +57,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Flow control](flow-control.md)
 - [I/O classes](io-classes.md)
 - [Clients got unequal parts of saturated links](unequal-clients.md)
+- [Where the calls of a saturated cluster waited during faults](fault-stalls.md)
 - [Shares and limits of jobs](job-limits.md)
 - [One rule for slow targets](slow-targets.md)
 - [Slow and saturated disks](slow-disks.md)

@@ -42,8 +42,8 @@ Together, in three alternating runs. "After" also had the three changes that are
 | Warm `du` | 4,202, 13,180, 16,054 | 18,504, 9,591, 16,714 |
 
 With 25,600 open files, the slowest call after a kill of the leader took 3.7 s, against 2.3 before. After a kill of a server it took 1.0 s, against 2.9. Those are single runs.
-**Open:** with 102,400 files it took 6.1 s after a kill of the leader, and 0.9 s after that of a server. [The cause is in the mounts](bugs/failover_with_many_open_files.md),
-and 0.4.0 has it too.
+With 102,400 files it took 6.1 s after a kill of the leader, and 0.9 s after that of a server. [The cause is in the mounts](bugs/failover_with_many_open_files.md),
+and 0.4.0 has it too. It is now fixed, except for appenders and mappings.
 
 ## Reverted
 

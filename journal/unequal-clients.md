@@ -48,6 +48,8 @@ by the mean latency; that gained about 0.5 s in two of three faults, within the 
 
 ## Open
 
+[Later traces](fault-stalls.md) explain most of these.
+
 - The delayed client still gets a third of the others' rate.
 - `slow_client_link_stalls_writes` still took 5.1 and 5.9 s. In a trace of the old build, a write waited 2.4 s and then 2.1 s for link credit, probably once for each generation.
 - `starved_server_stalls_calls` has one saturating client, and took 5.5 and 5.9 s with a variant of the table. The leader's packet loss held appends for 5.7 and 6.0 s with that variant, and 3.8 s in the run above.

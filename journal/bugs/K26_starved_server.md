@@ -1,6 +1,6 @@
 # A storage server with a tenth of its CPU time stalls calls
 
-**Not fixed.** One attempt shortened the detection, but not the slowest call.
+**Not fixed.** One attempt shortened the detection, but not the slowest call. With [shorter link queues](../fault-stalls.md), the case ended at 5.1 s in two runs.
 
 **Found by.** [The fault audit](../fault-audit.md#three-runs-with-saturation), finding 33.
 

@@ -1,6 +1,6 @@
 # Writes of a saturated client stall when its link becomes slow
 
-**Not fixed.** With [other targets for the link windows](../unequal-clients.md#open), the case still took 5.1 and 5.9 s.
+**Not fixed.** With [other targets for the link windows](../unequal-clients.md#open), the case still took 5.1 and 5.9 s, and with [shorter link queues](../fault-stalls.md) 4.4 and 5.4 s.
 
 **Found by.** [The fault audit](../fault-audit.md#three-runs-with-saturation), finding 34.
 

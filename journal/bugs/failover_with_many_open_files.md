@@ -1,6 +1,6 @@
 # A change of the leader stalls mounts with thousands of open files
 
-**Not fixed.** One attempt only postponed the overload.
+**Fixed, except for files that are mapped or open with `O_APPEND`.**
 
 **Found by.** [The measurement of small files](../small-file-cost.md). An independent tester (a model) found the cause.
 
@@ -28,6 +28,20 @@ so every lease then keeps polling its coordinator.
 
 **Attempt.** A semaphore let only 512 overdue leases of a client move before their deadline. The first lookup and create returned after 2.1 and 2.5 s,
 but the workers were replaced all the same, and a lookup then took 5.1 s. The other leases share one deadline, which had probably passed. It was reverted.
-A fix needs one timer for all leases of a session, and one poll and subscription for all leases at a server.
+Also, a new leader recalls the lease of each file that its holder has written, since the generation has passed.
 
-**Test.** None. Whether a call exceeds 5 s depends on the idle CPU time.
+**Fix.** While a mount has 256 leases at coordinators, another lease on the size alone waits for the leader until it is recalled or about to expire. The mount then
+inflates the kernel's size and returns the lease, as for concurrent writers. That takes no request. The size stays inflated until the last `close`, because thousands of
+refreshes at the end of a back-off would be the same overload. Keeping those leases at the new leader was rejected: it cannot know whether another client has had a grant for writing.
+
+`run_faults.py leader-killed --open-file-count 6400 --writer-count 16 --seconds 6`, with 25,600 files, on six CPUs of a machine with a load average near 190:
+
+| Build | Slowest call (s) | MiB/s during the fault, of 43 |
+|---|--:|--:|
+| b26ecbda | 7.9, 7.1, 9.3 | 7, 8, 5 |
+| With the fix | 2.4, 2.8, 2.7 | 40, 39, 37 |
+| With the fix and `--open-for-append` | 9.0 | 25 |
+
+**Open.** An appender and a mapping need the true size, so their leases all still move. That needs one poll and subscription for all leases at a server. Mappings were not run.
+
+**Tests.** `a_bounded_number_of_leases_leaves_the_leader_for_coordinators`, and the case `failover_with_many_append_files`.
