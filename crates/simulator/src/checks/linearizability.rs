@@ -187,6 +187,9 @@ fn check_unit(pieces: &[Piece]) -> Result<(), String> {
     let mut last_read_ends = FxHashMap::<Cell, Time>::default();
     for read in pieces.iter().filter(|piece| piece.is_read()) {
         for &cell in read.cells.iter().flatten() {
+            if cell == UNOBSERVED {
+                return Err(format!("{:?} returned {cell}, which no call writes", read.event));
+            }
             let end = last_read_ends.entry(cell).or_default();
             *end = read.interval.end.max(*end);
         }

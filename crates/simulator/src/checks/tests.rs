@@ -174,3 +174,8 @@ fn forty_concurrent_writes_are_checked() {
     events[40] = create_read(200..201, 0..7, &[10, 20, 12, 13, 23, 33, 43]);
     assert!(is_not_linearizable(&events));
 }
+
+#[test]
+fn a_read_of_the_highest_value_matches_no_unobserved_write() {
+    assert!(is_not_linearizable(&[create_write(0..1, 0, 1..2), create_read(2..3, 0..1, &[Cell::MAX])]));
+}
