@@ -3,7 +3,7 @@
 **Conclusion.** On one disk, 512 writers reach the rate of a minimal program with the same scheme, and
 [the disk is the limit](#drain-mpi-on-disk). On tmpfs and with one writer the goals are missed, and reads are slower than with two copies. There
 [the CPUs are the limit](#cpu-time-of-a-write), and each MiB costs five requests where it cost one or two. No single variant gains over 11%.
-Fragments stay at 128 KiB or more. [performance.md](../docs/operator/performance.md#main-job) has the current figures.
+Fragments stay at 128 KiB or more. [The last section](#the-main-job-beside-ceph-on-one-disk) has the result.
 
 The variants of the second round are in `c4d5654`. They ran in random order, three times each, with 8 servers and 4 mounts. Figures are median MiB/s.
 "8 cores" is a virtual machine with AVX-512 and builds without LTO, whose speed changed by up to 2 times between series. "32 cores" has VAES without AVX-512, and release builds.
@@ -238,3 +238,59 @@ That is 70% against the goal of 90%, and 67% with a server down against 60%. It 
 
 Six models of a hard disk (6 ms per seek, 220 MB/s) gave 64 readers 287 with 0.1.0, and 185 with fragments. Reading an aligned 8 MiB of the
 log at its second cache miss gave 308, and was discarded before it reached main. Reading ahead within the shard gave 406, and is kept.
+
+## The main job beside Ceph on one disk
+
+Up to 512 processes write one file through 4 mounts, while 2 of 8 storage servers are drained.
+[bench/README.md](../bench/README.md) defines the cases. stripefs runs at default settings: durable writes, [coded 4+1](../docs/operator/coding.md) if they are
+large, coherent reads and TLS. `baseline` is 0.1.0, with two copies. CephFS (`LAZYIO=1`) buffers writes in the client and gives up coherence.
+
+**On disk, `drain-mpi` is 2.6 x as fast as with two copies, and 2.7 x as fast as Ceph. Overwrites gain 1.3 to 1.4 x.**
+
+![Write bandwidth on disk](main-job.svg)
+
+MiB/s, as the median and range of three alternating runs; Ceph on 8 servers ran once. Sizes are in GiB. Every byte was verified.
+
+| | Case | Size | stripefs | `baseline` | Ceph, coded | Ceph, replicated |
+|---|---|--:|--:|--:|--:|--:|
+| Disk | `drain-mpi` | 12 | 1,012 (956–1,175) | 384 (353–397) | 374 | 345 |
+| | … on 16 servers, with 8+2 or Ceph's three copies | 12 | 835 (823–859) | 377 (354–395) | 394 (376–483) | 245 (224–250) |
+| | `drain` | 12 | 469 (453–502) | 343 (319–351) | 271 | 357 |
+| | `restart`, reading | 2 | 2,582 (2,182–2,689) | 2,665 (2,662–3,063) | | |
+| | `restart-degraded`, reading | 2 | 2,335 (2,161–2,526) | 2,142 (1,981–2,981) | | |
+| tmpfs | `drain-mpi` | 6 | 3,196 (3,016–3,275) | 1,900 (1,843–1,912) | | |
+| | `drain-growing` | 6 | 3,443 (3,065–3,492) | 2,362 (2,318–2,417) | | |
+| | … on 6 servers without a drain | 6 | 3,795 (3,398–3,872) | | | |
+| | `drain` | 6 | 3,204 (2,849–3,207) | 2,395 (2,275–2,523) | | |
+| | … on 6 servers without a drain | 6 | 3,558 (3,353–3,562) | | | |
+| | `single` | 0.25 | 271 (251–315) | 192 (157–233) | | |
+| | `cp` | 0.25 | 282 (275–322) | 196 (176–203) | | |
+
+| stripefs (`baseline`) | Drain (s) | Slowest write (s) | Disk bytes per byte | CPU s/GB | Read-back (MiB/s) |
+|---|--:|--:|--:|--:|--:|
+| Disk, `drain-mpi` | 2.6 (9.6) | 2.1 (24) | 1.37 (2.28) | 7.3 (7.5) | 2,414 (2,584) |
+| … on 16 servers | 2.8 (14) | 3.6 (26) | 1.38 (2.14) | 9.7 (9.1) | 1,556 (2,226) |
+| Disk, `drain` | 33 (35) | 0.7 (1.2) | 1.35 (2.34) | 7.2 (8.1) | 2,161 (2,028) |
+| tmpfs, `drain-mpi` | 1.3 (1.0) | 0.5 (2.8) | | 7.8 (8.8) | 4,426 (5,234) |
+| tmpfs, `drain-growing` | 1.1 (1.9) | 0.5 (0.5) | | 7.4 (10.0) | 4,627 (5,358) |
+| tmpfs, `drain` | 3.7 (3.8) | 0.1 (0.1) | | 7.2 (9.2) | 4,218 (5,209) |
+
+The slowest write is that of all runs. CPU time is the whole machine's, and disk bytes cover the whole case. In the growing cases, every drain of stripefs
+ended before the writes. In `drain` the writes continue until it ends, and the copy [yields to them](../docs/operator/coding.md#syncs); Ceph's ends in 8 to 12 s.
+
+The runs are of `f9b6d07c`, and those on 16 servers of `b79f1b4`. All nodes shared an otherwise idle virtual machine with 32 AMD EPYC vCPUs and one disk, which
+[slows after about 13 GiB](#drain-mpi-on-disk).
+
+To repeat the drains, as root and with `jq` and Ceph installed:
+
+```sh
+export BASELINE_BINARY=PATH
+bench/compare --header > results.csv
+for round in 1 2 3; do
+    IDLE_TIME=35 TOTAL_SIZE=12G bench/compare DIRECTORY {baseline,stripefs,ceph,ceph-4+1}:drain-mpi,drain
+    TOTAL_SIZE=6G bench/compare /dev/shm/state {baseline,stripefs}:drain-mpi,drain-growing,drain
+done >> results.csv
+bench/report.py results.csv plot.svg
+```
+
+[bench/results/main-job.csv](../bench/results/main-job.csv) has those runs.

@@ -53,7 +53,7 @@ to 47 s. Against Ceph, `drain-growing` reached 351 and 399 MiB/s, `drain` 232 an
 - The overwrite guarantee of [io-classes.md](io-classes.md#overwrites-and-growth) makes `drain` last 34 to 44 s, against Ceph's
   5 to 6, and yet the writers kept only 47% of `overwrite`. That reference ran for 15 s and varied from 262 to 600 MiB/s.
 
-With equal sizes and direct writes ([performance.md](../docs/operator/performance.md#main-job)), Ceph is still ahead in `drain-growing`. Without a drain the two are level, at the
+With equal sizes and direct writes ([coded-path.md](coded-path.md#the-main-job-beside-ceph-on-one-disk)), Ceph is still ahead in `drain-growing`. Without a drain the two are level, at the
 disk's limit. Ceph's drain ends in 2 to 5 s and ours in 12 to 28, during which a quarter of the replicas have a third copy. `ce5f36d` has the same rate,
 so the direct writes' gain is not visible at this size; its slowest write is 2 to 3 times as long.
 
