@@ -42,6 +42,6 @@ refreshes at the end of a back-off would be the same overload. Keeping those lea
 | With the fix | 2.4, 2.8, 2.7 | 40, 39, 37 |
 | With the fix and `--open-for-append` | 9.0 | 25 |
 
-**Open.** An appender and a mapping need the true size, so their leases all still move. That needs one poll and subscription for all leases at a server. Mappings were not run.
+**Open.** An appender and a mapping need the true size, so their leases all still move. That needs one poll and subscription for all leases at a server. Mappings were not run. On four CPUs, the case with `O_APPEND` took 19.7 s.
 
 **Tests.** `a_bounded_number_of_leases_leaves_the_leader_for_coordinators`, and the case `failover_with_many_append_files`.
