@@ -76,7 +76,7 @@ class NetworkCluster:
         self.processes = {}
         run_shell(
             f"mount -t tmpfs -o size={size} tmpfs {self.directory} && mount -t tmpfs tmpfs /run && ip link set lo up && "
-            "ip link add br0 address 02:00:00:00:00:01 type bridge && ip addr add 10.77.0.1/24 dev br0 && ip link set br0 up && "
+            "ip link add br0 address 02:00:00:00:00:01 type bridge && ip addr add 192.0.2.1/24 dev br0 && ip link set br0 up && "
             f"mkdir -p {self.log_directory} && gcc -O2 -o {self.directory}/delay_relay {SOURCE_DIRECTORY}/delay_relay.c"
         )
         addresses = ",".join(self.get_address(node) for node in self.replicas)
@@ -112,7 +112,7 @@ class NetworkCluster:
 
     @staticmethod
     def get_address(node):
-        return f"10.77.0.{ {'m': 10, 's': 20, 'c': 100}[node[0]] + int(node[1:]) }"
+        return f"192.0.2.{ {'m': 10, 's': 20, 'c': 100}[node[0]] + int(node[1:]) }"
 
     def start_node(self, node):
         arguments = {"m": ["metadata", "run"], "s": ["server", "run"], "c": ["mount"]}[node[0]]
@@ -170,7 +170,7 @@ class NetworkCluster:
     @contextlib.contextmanager
     def filter_packets(self, node, peers=(), directions=("input", "output"), rule="drop"):
         """Applies an nftables rule to the packets between node and peers (default: all) at their receivers, so senders get no error."""
-        address, peer_set = self.get_address(node), ", ".join(map(self.get_address, peers)) or "10.77.0.0/24"
+        address, peer_set = self.get_address(node), ", ".join(map(self.get_address, peers)) or "192.0.2.0/24"
         matches = {"input": f"ip daddr {address} ip saddr {{ {peer_set} }}", "output": f"ip saddr {address} ip daddr {{ {peer_set} }}"}
         receivers = ([node] if "input" in directions else []) + (list(peers or self.processes) if "output" in directions else [])
         table, rules = f"fault{time.monotonic_ns()}", "".join(f"{matches[direction]} {rule}\n" for direction in directions)

@@ -121,5 +121,6 @@ async fn the_shards_of_a_wide_file_are_swept_a_few_at_a_time() {
     // A server may list its own object without a call.
     wait_until("all shards are swept", async || listings.count_calls() >= shard_count * 47).await;
     let call_count = listings.compute_max_concurrency();
-    assert!(call_count <= 16 * 48, "{call_count} concurrent listings");
+    // Each of 16 shards lists 16 objects at once.
+    assert!(call_count <= 16 * 16, "{call_count} concurrent listings");
 }
