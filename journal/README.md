@@ -119,6 +119,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Simulator](simulator.md)
 - [Simulating coded files](simulating-coded-files.md)
 - [The fault audit](fault-audit.md)
+- [The audit of the promises](promise-audit.md)
 - [Real applications, the kernel's cache, and fuzzing](applications.md)
 - [Assumptions about libraries and the kernel](assumptions.md)
 - [Runs on 400 storage machines](full-size.md)
