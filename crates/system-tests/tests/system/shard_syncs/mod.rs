@@ -158,15 +158,6 @@ impl Setup {
 
     async fn wait_until_redundant(&self) {
         sleep_seconds(2).await;
-        // The replacement of a replica on a slow target waits for the end of its quarantine, or of the grace period.
-        for _ in 0..MetadataOptions::default().controller.repair_grace_period.as_secs() {
-            let status = self.get_status().await;
-            let mut targets = status.servers.iter().flat_map(|server| &server.targets);
-            if status.data.degraded_object_count == 0 || targets.all(|target| target.slow_cause.is_none()) {
-                break;
-            }
-            sleep_seconds(1).await;
-        }
         wait_until("nothing is degraded", async || self.get_status().await.data.degraded_object_count == 0)
             .await;
     }
