@@ -123,5 +123,6 @@ Each file records one design decision: the problem, the options with their numbe
 - [Real applications, the kernel's cache, and fuzzing](applications.md)
 - [Assumptions about libraries and the kernel](assumptions.md)
 - [Runs on 400 storage machines](full-size.md)
+- [Where the time goes on 400 servers](time-at-full-size.md)
 - [Testing on Debian's kernels](stock-kernels.md)
 - [Testing upgrades, and shortening CI](upgrade-tests.md)

@@ -4,7 +4,7 @@
 copies get their class's share only of disks, so on a saturated CPU they still halve a checkpoint's bandwidth, and writes take up to 7.8 s. The runs on
 400 servers wait for that. [A later entry](background-admission.md#class-weights-for-links-and-cpus) has a fix for links, which was not run on these machines.
 
-[docs/operator/scaling.md](../docs/operator/scaling.md#62-servers) describes the machines and the load. Each row is one run of two jobs. **Background** means that four
+[The last section](#the-machines-and-the-load) describes the machines and the load. Each row is one run of two jobs. **Background** means that four
 servers join, four drain, 5,000 files of 256 KiB migrate and 1 GiB is restored, all from second 5. The builds also differ in other work on the data path.
 
 | Build | Background | MiB/s | Slowest write, read (s) | Slowest small call (s) |
@@ -77,3 +77,23 @@ On a server, the tunnel took 43 to 48% of the samples, the loop device and its j
 
 Without `client_force_lazyio`, Ceph wrote the shared file at about 41 MiB/s, so that run was stopped. Its FUSE client also lost six of eight concurrent
 appends, which the benchmark's barrier used.
+
+## The machines and the load
+
+Measured, before 0.5.0. Storage machines with one core in 20 racks, three metadata machines, and 16 client machines with 4 cores and 750 mounts. Two jobs of 512 writers each write 32 GiB
+with `--mpi-order` at the default code, 8+2. Each mount also reads hot inputs and creates small files, once in 2 s. Of the servers, 58 are active at the start.
+
+| Load | Runs | MiB/s, both jobs | Slowest write (s) | Slowest small call (s) |
+|---|--:|--:|--:|--:|
+| The jobs alone | 1 | 2,318 | 1.9 | 0.6 |
+| Four servers join, four drain, 5,000 files migrate, and 1 GiB is restored under its readers | 2 | 1,378–1,605 | 4.1–6.5 | 1.9 |
+
+Both drains ended before the writers. Background work [takes more than its share](../docs/known-issues.md) of these servers' CPUs.
+
+[`many_mounts`](../bench/many_mounts.c) starts one process on each of the 750 mounts at once. In three runs, the slowest took:
+
+| Calls on one shared file | Seconds |
+|---|--:|
+| Open, write 47,008 bytes and close | 2.1–2.9 |
+| The same with `O_RDWR` | 2.0–2.6 |
+| Read 64 KiB | 0.5–0.7 |

@@ -1,5 +1,9 @@
 # Where the time goes on 400 servers
 
+**Conclusion.** 512 writers stored 200 GB in 55.8 s while 20 of 400 servers drained, beside 3,008 active mounts. That is 7 times the limit of the links.
+Machines mostly waited: each writer has one call in flight, which ends with the slowest of 13 servers. The last third of the time belonged to a few clients
+that their hypervisor starved. No run had a wrong byte or a failed call, but **the limit of 5 s does not hold at this size on these machines**.
+
 ## Questions that need separate machines
 
 One machine shares 32 cores between all nodes, so it cannot answer these:
@@ -8,3 +12,105 @@ One machine shares 32 cores between all nodes, so it cannot answer these:
 2. Does the coded main job hold with 400 servers and 3,000 real mounts, and where does its time go?
 3. Does each single fault stay under 5 s on real links? This needs about 20 machines.
 4. After the first run of 2: do a bound on sweeps and a window of groups remove its stalls and raise its rate? Only 400 servers give a file 36 groups.
+
+[scaling.md](../docs/operator/scaling.md#400-servers) describes the machines. Each set of machines was new, and its hosts were shared with others.
+`machine.py timeline` of [`bench/machines`](../bench/machines/README.md) prints the figures below from one sample a second on every machine.
+
+## The table
+
+One run of 187 GiB, with the three changes below. The drain started after 12 s.
+
+| | Write and `fsync` | Read-back by another machine | Drain of 20 servers |
+|---|--:|--:|--:|
+| Duration | 55.8 s (3,434 MiB/s) | 56.0 s (3,422 MiB/s) | 83.1 s |
+| Limit | 7.7 s | 6.2 s | Not calculated |
+| Half of the machines had finished | 29.3 s | 26.9 s | 83.0 s |
+| 90% | 36.5 s | 36.3 s | 83.0 s |
+| Long tail | 19.3 s | 19.7 s | 0.1 s |
+| A call on the median machine: median, slowest 1% | 51 ms, 327 ms | 28 ms, 621 ms | |
+| Slowest call | 3.0 s | **7.7 s** | |
+
+**The limit.** Plain TCP from the 64 clients to the 400 servers carried 30,900 MiB/s, and 8+2 sends 1.25 bytes for each byte. It was measured for 6 s on the
+first set of machines, in the direction of writes, and leaves out TLS and disks. The five clients with 46 to 62% of stolen CPU time sent only 59 to 193 MiB/s in it.
+Such a client needs 19 to 63 s for its share, so the long tail may be at the limit of those machines.
+
+| Share of CPU time until 90% had finished writing | 64 clients | 420 servers | The leader |
+|---|--:|--:|--:|
+| Computing: stripefs and the ranks | 17% | 11% | 28% |
+| Sending: the network's tunnel and other programs | 11% | 14% | 18% |
+| Kernel threads, for the network and the disk | 4% | 8% | 4% |
+| Stolen by the hypervisor | 18% | 11% | 32% |
+| Idle, waiting for the disk | 0% | 5% | 0% |
+| Idle | 54% | 52% | 25% |
+| Traffic | 103 MiB/s sent | 15.7 MiB/s received | 8.4 MiB/s sent |
+
+The kernel counts stolen time separately, so a column can exceed 100%. Twenty of the servers had not joined. The disks were busy for 19% of the time.
+
+**What the writers waited for.** These are the means of three runs of 24 GiB, from timers in a build that was not kept:
+
+| Part of a write | ms |
+|---|--:|
+| Until 6 of 10 fragments are durable. A server holds one for 3.4 ms, and the client's link queue for 3 to 7 ms. | 15 to 20 |
+| From then until the last one is | 23 to 28 |
+| The reference, of which its primary and two backups take 13 to 25 ms | 23 to 40 |
+| The rest, which includes about 1.4 s of the first write for its page lease | 19 to 59 |
+
+**Why the last were last.** The last three clients had 53 to 63% of their CPU time stolen, against a mean of 18%. They had the same work and no fault.
+The drains ended together, probably because each server waits for the swap of the one checkpoint.
+
+## Changes
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| Each client sent fragments to all 36 groups, so 512 mounts needed 200,000 connections, and knew no server's load. | A client uses four groups, and one more for each running codeword. | 1,525, 1,396, 1,638 MiB/s | 1,857, 2,402, 1,941 |
+| 5 s after the close, all 396 shards listed all 33 objects at once. Those primaries had no idle time, and the read-back fell from 11 to 1 MiB/s for each server. | 16 shards sweep at once. | Slowest read without events: 5.3, 7.4 s | 3.2, 1.0 s |
+| Fast disks gave 256 writers only 33 shards on 64 servers, whose links were the limit. | At least one shard for each writer | 1,249, 1,051, 1,391 MiB/s | 2,106, 2,584, 2,482 |
+
+The first row is from alternating runs of 24 GiB on the same machines. The others compare two sets of machines, and include the first change. At 16 and 32 servers,
+where the width did not change, the second set was already 1.5 times as fast, so the last row proves little.
+
+## Tried and not kept
+
+Single runs of 24 to 48 GiB on the first set, where the unchanged build got 1,673 to 2,080 MiB/s:
+
+| Option | MiB/s |
+|---|--:|
+| Link windows with 100 times the target delay | 2,002 |
+| Ranking shards by their remembered latency, among four groups | 1,260; 1,490 with segmented records |
+| Hedges at twice the typical latency, with a budget of 10% | 1,862, and a write of 4.3 s |
+| Both of those, among eight groups | 1,611 |
+| That ranking with 4,096 writers | 2,405, and a write of 7.7 s |
+| That ranking within the window of groups, on the second set | 2,143, 1,958, 1,927, against 1,857, 2,402, 1,941 |
+
+**Wrong guesses.** The link window did not limit the clients. The file was not too narrow on 400 servers. The long tail was not made of ranks that always write to one slow
+object: segmented records had the same tail. Reads of 18.8 s during a restore were caused by the tests' S3 server, which sent about 15 MiB/s; with SeaweedFS no such read took 5 s.
+One stall of 11.5 s under a paused leader came from a script that also paused its successor.
+
+## Runs with all events
+
+Checkpoints of 24 GiB, while 20 servers drain, 20 join, 5,000 files move, 256 MiB are restored and 128 paused mounts wake after a swap. The leader loses power at second 48, and a rack
+of 21 is cut off from second 78 for 25 s.
+
+| | Before the changes | After |
+|---|--:|--:|
+| Small calls, all verified | 903,155 | 1,232,542 |
+| The checkpoints' median rate, relative to those before the events | 87% | **69%** |
+| Slowest write of a checkpoint | 3.1 s | **5.7 s** |
+| Slowest open | **10.6 s** | **23.6 s** |
+| Slowest read | **18.8 s** | **51.9 s** |
+| Drain and migration | 192 and 195 s | **Over 330 s** |
+
+The second run exceeded the script's timeout; both had ended by second 420. The test of plain TCP was started by mistake at its second 298, and the opens over 14 s fall into that time.
+Its drain also had more to move, since the files of the run above were kept. We do not know whether the changes made it worse.
+
+## What stands in the way
+
+1. **The leader is saturated.** It used 3 to 3.9 cores for about 14,000 calls a second, and its tunnel 1.6. About 10,000 of those calls are renewals. Its round trip to the followers rose from 3 to about 25 ms,
+   and calls waited 1 to 2 s, of which an `open` makes several. In the run of the table, 1,782 of 219,306 small calls took 5 s or more, without any fault. Migrations yield to that latency, so the drains were slow.
+   In its profile the kernel has 41% of the leader's samples, and no function of stripefs over 4%. The same number of clients cost 1.1 cores over loopback. Renewals through other nodes, which
+   [dense-scale.md](dense-scale.md) rejected on that figure, should be reconsidered.
+2. **3,000 holders of one file overload each primary in turn.** After the leader's failure, the mounts that had the swapped file open could not connect to its primary within 1 s. By the logs, each new primary
+   was reported as unreachable or slow within seconds, and the clients moved to the next, for about 100 s. By the source, a holder moves its page lease to that primary whenever the leader's renewal is overdue. The first run did not show it.
+   A primary needs to keep its role while it completes handshakes, and holders need to arrive over time. No fix was attempted.
+3. **A write takes two steps on 13 servers.** With 512 calls in flight, the limit needs 21 ms for each. A fragment alone takes 17 to 22 ms here.
+4. **The read-back stalled for 7.7 s** in the run of the table, about 8 s after its start, while the drain was moving that file. The calls waited for servers. That was not traced further.
