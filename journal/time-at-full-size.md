@@ -31,7 +31,7 @@ One run of 187 GiB, with the three changes below. The drain started after 12 s.
 | Slowest call | 3.0 s | **7.7 s** | |
 
 **The limit.** Plain TCP from the 64 clients to the 400 servers carried 30,900 MiB/s, and 8+2 sends 1.25 bytes for each byte. It was measured for 6 s on the
-first set of machines, in the direction of writes, and leaves out TLS and disks. The five clients with 46 to 62% of stolen CPU time sent only 59 to 193 MiB/s in it.
+first set of machines, in the direction of writes, and leaves out TLS and disks. Five of the six slowest clients had 46 to 62% of their CPU time stolen, and sent only 59 to 193 MiB/s.
 Such a client needs 19 to 63 s for its share, so the long tail may be at the limit of those machines.
 
 | Share of CPU time until 90% had finished writing | 64 clients | 420 servers | The leader |
@@ -83,13 +83,13 @@ Single runs of 24 to 48 GiB on the first set, where the unchanged build got 1,67
 | That ranking within the window of groups, on the second set | 2,143, 1,958, 1,927, against 1,857, 2,402, 1,941 |
 
 **Wrong guesses.** The link window did not limit the clients. The file was not too narrow on 400 servers. The long tail was not made of ranks that always write to one slow
-object: segmented records had the same tail. Reads of 18.8 s during a restore were caused by the tests' S3 server, which sent about 15 MiB/s; with SeaweedFS no such read took 5 s.
+object: segmented records had the same tail. Reads of 18.8 s during a restore were caused by the tests' S3 server, which sent about 15 MiB/s; with SeaweedFS the restore ended within 4 s.
 One stall of 11.5 s under a paused leader came from a script that also paused its successor.
 
 ## Runs with all events
 
-Checkpoints of 24 GiB, while 20 servers drain, 20 join, 5,000 files move, 256 MiB are restored and 128 paused mounts wake after a swap. The leader loses power at second 48, and a rack
-of 21 is cut off from second 78 for 25 s.
+Checkpoints of 24 GiB, while 20 servers drain, 20 join, 5,000 files move, 256 MiB are restored and 128 paused mounts wake after a swap. The leader loses power near second 50, and a rack
+of 21 is cut off near second 80 for 25 s.
 
 | | Before the changes | After |
 |---|--:|--:|
@@ -105,7 +105,7 @@ Its drain also had more to move, since the files of the run above were kept. We 
 
 ## What stands in the way
 
-1. **The leader is saturated.** It used 3 to 3.9 cores for about 14,000 calls a second, and its tunnel 1.6. About 10,000 of those calls are renewals. Its round trip to the followers rose from 3 to about 25 ms,
+1. **The leader is saturated.** It got 2.2 to 3.9 cores for about 14,000 calls a second, and its tunnel 1.6. By calculation, 10,000 of those calls are renewals. Its round trip to the followers rose from 3 to about 25 ms,
    and calls waited 1 to 2 s, of which an `open` makes several. In the run of the table, 1,782 of 219,306 small calls took 5 s or more, without any fault. Migrations yield to that latency, so the drains were slow.
    In its profile the kernel has 41% of the leader's samples, and no function of stripefs over 4%. The same number of clients cost 1.1 cores over loopback. Renewals through other nodes, which
    [dense-scale.md](dense-scale.md) rejected on that figure, should be reconsidered.
