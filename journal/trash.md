@@ -33,6 +33,8 @@ None of the rejected options was built.
 - **Any restore emptied the trash.** A restore waits with `NoSpace` before its first attempt to reserve, and the trash yielded to that reason. An independent tester (a model)
   lost the whole trash of an empty pool by reading one released file. Now only a refused reservation evicts, once all targets have reported.
 - **A drain during an outage** had no destination, and evicted its files. It now waits while a target may return.
+- **A drain just after a failure of links** had no destination for 10 s either. An independent tester (a model) lost 3 to 6 of 100 removed files in an empty pool.
+  Excluding causes one by one was the mistake. A drain now evicts only if the pool has too few failure domains for the file's copies.
 
 ## The service time
 

@@ -78,6 +78,30 @@ async fn a_drain_moves_the_trash_only_if_it_has_a_destination() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_drain_just_after_failures_of_links_keeps_the_trash() {
+    let (setup, shared) = start_setup().await;
+    let striping = Striping {
+        placement: Placement { servers: vec![ServerId(0), ServerId(1)], ..Placement::default() },
+        ..Striping::new(UNIT, StripeCount::AtMost(1))
+    };
+    setup.client.set_striping(ROOT, shared, Some(striping)).await.unwrap();
+    remove_new_file(&setup, ALICE, "file", 1).await;
+    // Their writes show that server 1 reaches neither of the drain's destinations.
+    let files = [setup.create_file("first", 1, &[1, 2]).await, setup.create_file("second", 1, &[1, 3]).await];
+    let write_files =
+        || futures::future::try_join_all(files.iter().map(|file| file.write_at(0, create_data(1, 1))));
+    write_files().await.unwrap();
+    let links = &setup.cluster.server_links;
+    *links[1].blocked_data_addresses.lock() = vec![get_address(3), get_address(4)];
+    links[2..].iter().for_each(|link| *link.blocked_data_addresses.lock() = vec![get_address(2)]);
+    write_files().await.unwrap();
+    links.iter().for_each(|link| link.blocked_data_addresses.lock().clear());
+    setup.drain_servers(&[0]).await;
+    wait_until("the server is empty", async || setup.list_stored_bytes()[0] == 0).await;
+    assert_eq!(list_names(&setup.client, ROOT, shared).await, ["file"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_drain_whose_destinations_are_down_keeps_the_trash() {
     let (setup, shared) = start_setup().await;
     let striping = Striping::new(UNIT, StripeCount::AtMost(4));
