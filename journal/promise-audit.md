@@ -1,7 +1,7 @@
 # The audit of the promises
 
 **Conclusion.** In 1.4 million recorded calls under 618 faults at b26ecbda, no confirmed byte of a named file was lost or read wrongly.
-The audit found five bugs. Two deleted files early, in a purge and in the trash.
+The audit found five bugs. Two deleted files early, in a purge and in the trash. All five are fixed; of the fourth, a documented wait remains.
 
 An independent tester (a model) listed the promises of the manual, and checked release builds as separate processes. The scripts are not in this repository.
 
@@ -54,15 +54,18 @@ but one replica ran 0.4.0.
 
 ## Finds
 
-Each was repeated, and passed without its trigger.
+Each was repeated, and passed without its trigger. The fifth was repeated on later builds.
 
 | | Trigger and effect | Cause | State |
 |---|---|---|---|
 | 1 | The leader's clock is 60 days behind for 8 s. After its correction, a purge with an age of 30 days takes a file that is seconds old. | The suspension compared only the present with the last run. | Fixed; the script passes |
 | 2 | After a step back, `undelete` returns an older file of the name, and `--within` returns too much. | Removals were ordered by wall time. | Fixed; the script passes |
 | 3 | A client's link gains 6 ms each way under 256 writers. Writes take 9 to 11 s, against 3 s with that delay from the start. | The link window took a lasting rise of under 50 ms for a queue. | Fixed; 4.0 s |
-| 4 | An idle mount dies, and the leader changes. No file is freed for 36 s, so a job that replaces its checkpoint gets `ENOSPC`. | All deletions waited for that session. | Fixed for unlinked files; the script passes |
-| 5 | A server loses its links to the others for 5 s. A drain just afterwards deletes 3 to 6 of 100 files from the trash of an empty pool. | The failed links excluded all destinations, while every target counted as reachable. | Open at bb38e723 |
+| 4 | An idle mount dies, and the leader changes. No file is freed for 36 s, so a job that replaces its checkpoint gets `ENOSPC`. | All deletions waited for that session. | Fixed for unlinked files; the script passes. Migrated files still keep their old replicas for that time. |
+| 5 | A server loses its links to the others for 5 s. A drain just afterwards deletes 3 to 6 of 100 files from the trash of an empty pool. | The failed links excluded all destinations, while every target counted as reachable. | Fixed; the script passed three times |
+
+With the first four fixes, three runs of 279,820 calls and 118 faults had no violation. Three runs of intermediate builds overloaded their CPUs, and had stalls of up to 15 s. In one of them,
+a restart of all nodes took 24 s to elect a leader; the cause was not isolated. In a further run, one read got the [documented](../docs/operator/mount.md#what-survives) `EIO` at the SIGKILL of its worker.
 
 ## False alarms
 
@@ -70,6 +73,7 @@ Each was repeated, and passed without its trigger.
 - Records of 1 MiB were torn once `fs.fuse.max_pages_limit` was 256, because an unaligned buffer then takes two requests. The workload now aligns its buffers.
 - A drain of two of a pool's three servers deleted a file from the trash, as documented. `undelete` then returns an older file of that name without a notice.
 - `cp` copied 160 MiB in under a second with a limit of 4 MiB/s. Repeated calls kept the limit, so this was probably the one free call.
+- A recovered tree had other modification times after a step back, because the leader resets times that are in its future.
 - Find 5 first appeared once, as a wrong content after `undelete`. Two scripts with paused and fully cut-off servers did not reproduce it.
 
 ## Not checked
