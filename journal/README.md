@@ -126,3 +126,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [Where the time goes on 400 servers](time-at-full-size.md)
 - [Testing on Debian's kernels](stock-kernels.md)
 - [Testing upgrades, and shortening CI](upgrade-tests.md)
+- [The long checks of 0.5.0](long-checks.md)

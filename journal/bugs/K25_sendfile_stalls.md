@@ -1,6 +1,6 @@
 # `sendfile` of a changing file took 7 s
 
-**Not reproduced** since [its probable fix](../parked-reads.md), cc656ecc. No test shows it.
+**Open.** After [its probable fix](../parked-reads.md), cc656ecc, [the harness](../long-checks.md#the-fault-harness) still had calls of 5.8, 7.0 and 7.7 s on overloaded CPUs, each beside a fault. No test shows it.
 
 **Found by.** [The fault audit](../fault-audit.md#three-runs-with-saturation), finding 32, in 14 of 244,000 calls.
 
