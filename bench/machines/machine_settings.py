@@ -1,6 +1,7 @@
 """The role, paths and processes of one machine."""
 
 import argparse
+import os
 import shutil
 import subprocess
 import time
@@ -68,6 +69,8 @@ class Machine:
             shutil.copytree(self.arguments.credential_directory / name, directory)
             for path in directory.iterdir():
                 path.chmod(0o700 if path.is_dir() else 0o600)
+            # A node must find its credential after a power loss.
+            os.sync()
         return directory
 
     def run_administration(self, *arguments: str | Path, checks: bool = True) -> str:
