@@ -54,7 +54,8 @@ The device must be the configuration's file, since `umount` did not find a mount
 | 467 | Skipped, mostly for reflinks, block devices, `FIEMAP` and encryption |
 | 172 | Passed. 007, 013, 014, 070, 075, 091, 112, 263, 346, 524 and 759 had a timeout of 900 s, and took 136 to 827 s. |
 | 1 | 478 found that [a lock request could overtake a release](bugs/lock_request_overtakes_release.md), and passes with that fix. |
-| 3 | 069, 129 and 748 reached that timeout. 069 makes three million appends, each of them durable. |
+| 2 | 129 and 748 reached that timeout, and passed on 54b46534 in 313 and 321 s when the load had fallen. |
+| 1 | 069 reached it too. It makes three million appends, each of them durable. |
 | 6 | Documented differences: access times (003), 256 extended attributes (020), `fallocate` reserves nothing (213), file handles (477, 777) and `/proc/locks` (504) |
 | 5 | 394, 460, 564, 597 and 598 raise a limit or set a sysctl, which the run did not permit. |
 | 2 | 490 derives offsets from the smallest hole, which here puts one past the end of its file. The script of 556 failed with a syntax error. |
