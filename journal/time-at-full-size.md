@@ -103,6 +103,14 @@ of 21 is cut off near second 80 for 25 s.
 The second run exceeded the script's timeout; both had ended by second 420. The test of plain TCP was started by mistake at its second 298, and the opens over 14 s fall into that time.
 Its drain also had more to move, since the files of the run above were kept. We do not know whether the changes made it worse.
 
+## Single faults
+
+Three series of twelve faults ran on 21 machines, and [guarantees.md](../docs/user/guarantees.md#separate-machines) has the first and the third. The first predates the changes of [fault-stalls.md](fault-stalls.md).
+The faults followed a fixed schedule. So the first series' slow disk, and the third's cut leader, power loss and delayed client, began 2 to 5 s before the writes instead of during them.
+
+The load of the second series fell behind that schedule, so from its third fault on they hit arbitrary phases. The script also lost one server's unsynced credential in its power loss, and that server stayed down.
+No call of that series failed or took over 2.9 s. The leader's packet loss is from it.
+
 ## What stands in the way
 
 1. **The leader is saturated.** It got 2.2 to 3.9 cores for about 14,000 calls a second, and its tunnel 1.6. By calculation, 10,000 of those calls are renewals. Its round trip to the followers rose from 3 to about 25 ms,
