@@ -33,7 +33,7 @@ DSCP mark on the control connections, or holding back large transfers to the ser
 
 Drawing the identifier of a client's counters from the runtime's random numbers changed the random choices in the tests on virtual time, and
 `a_nearly_full_cluster_takes_overwrites_and_repairs_itself_after_the_loss_of_a_server` then got `ENOSPC` with 6 files of one stripe. The identifier now
-derives from the client's ID, and that test passes. The failure is [a bug of the failover](bugs/K16_replacements_do_not_fit.md#open-a-failover-without-the-size) that depends on the placement.
+derives from the client's ID, and that test passes. The failure is [a bug of the failover](bugs/K16_replacements_do_not_fit.md) that depends on the placement.
 
 An independent tester (a model) found that a job with a limit of 20 MiB/s wrote 220 MiB/s if its launcher had opened a file on the mount before the `exec`. The one lookup
 of that thread had found no job, and the files that it opened within 10 s kept that account. The lookup is now repeated three times within that period.
