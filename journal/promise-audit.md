@@ -67,6 +67,9 @@ Each was repeated, and passed without its trigger. The fifth was repeated on lat
 With the first four fixes, three runs of 279,820 calls and 118 faults had no violation. Three runs of intermediate builds overloaded their CPUs, and had stalls of up to 15 s. In one of them,
 a restart of all nodes took 24 s to elect a leader; the cause was not isolated. In a further run, one read got the [documented](../docs/operator/mount.md#what-survives) `EIO` at the SIGKILL of its worker.
 
+After the last fixes, the whole check ran once more on the packaged build of 32b98fa3: 252,483 calls under 56 faults and upgrade steps had no wrong answer, error or hang. The slowest call
+outside multiple failures took 3.2 s, and the scripts of all five finds passed.
+
 ## False alarms
 
 - With BBR, plain TCP streams also fell to 42 MiB/s for 10 s after a delay began. Find 3 was therefore measured with Reno.
