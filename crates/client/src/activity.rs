@@ -234,7 +234,7 @@ impl Meter {
 impl Context {
     async fn report_slow_calls(&self, session: &Session) {
         let calls = self.tracer.take_slowest_calls();
-        if calls.is_empty() || !self.get_cluster_version().is_current() {
+        if calls.is_empty() {
             return;
         }
         let report = ReportSlowCalls { session: session.id, calls };

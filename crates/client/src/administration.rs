@@ -7,7 +7,7 @@ use stripefs_protocol::metadata::{
     RequestId, SessionState, StartMigration,
 };
 
-use crate::{Client, Error, Result};
+use crate::{Client, Result};
 
 /// The calls that need an administrator's credential.
 #[derive(Clone)]
@@ -51,11 +51,7 @@ impl Administration {
     /// Returns the committed version.
     #[doc(hidden)]
     pub async fn fetch_cluster_version(&self) -> Result<ClusterVersion> {
-        match self.call(GetClusterVersion).await {
-            // A leader of the previous release lacks the request.
-            Err(Error::Metadata(MetadataError::InvalidRequest(_))) => Ok(ClusterVersion::PREVIOUS),
-            result => result,
-        }
+        self.call(GetClusterVersion).await
     }
 
     /// Returns the state of all servers, metadata replicas and data.

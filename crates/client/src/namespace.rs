@@ -90,13 +90,10 @@ impl Client {
         open_file.is_some_and(|open_file| open_file.is_in_outage())
     }
 
-    /// Like [`Self::get_privileges`]. Before the finalization of version 5, the result has no `set_group_id`.
+    /// Like [`Self::get_privileges`], with the state of the set-group-ID bit.
     #[doc(hidden)]
     pub async fn describe_privileges(&self, user: &User, file: FileId) -> Result<PrivilegeDetails> {
-        if self.context.get_cluster_version().is_current() {
-            return self.context.call_metadata(DescribePrivileges { user: user.clone(), file }).await;
-        }
-        Ok(PrivilegeDetails { privileges: self.get_privileges(user, file).await?, set_group_id: None })
+        self.context.call_metadata(DescribePrivileges { user: user.clone(), file }).await
     }
 
     /// Waits for an outage of the metadata service, and then returns the exact size of an open file from its objects.
@@ -423,11 +420,8 @@ impl Client {
     }
 
     /// Returns the figures of `statfs(2)`: those of the pool to which `file`, or a directory's default striping, is
-    /// limited. Without one, and before the finalization of version 5, they are those of all pools.
+    /// limited. Without one, they are those of all pools.
     pub async fn get_file_capacity(&self, file: FileId) -> Result<Capacity> {
-        if !self.context.get_cluster_version().is_current() {
-            return self.get_capacity().await;
-        }
         self.trace_file_call("get_capacity", file, self.context.call_metadata(GetFileCapacity { file })).await
     }
 

@@ -2,21 +2,15 @@
 
 use stripefs_call_journal::ChangeKind;
 use stripefs_layout::FileId;
-use stripefs_protocol::metadata::{
-    DiscardTrash, ListTrash, MetadataError, Name, TrashPage, TrashQuery, Undelete, User,
-};
+use stripefs_protocol::metadata::{DiscardTrash, ListTrash, Name, TrashPage, TrashQuery, Undelete, User};
 
-use crate::{Client, Error, Result};
+use crate::{Client, Result};
 
 impl Client {
     /// Returns one page of the files that lost their last name in `directory`, and that `user` owns or has removed.
     pub async fn list_trash(&self, user: &User, directory: FileId, query: TrashQuery) -> Result<TrashPage> {
         let request = ListTrash { user: user.clone(), directory, query };
-        match self.trace_file_call("list_trash", directory, self.context.call_metadata(request)).await {
-            // A leader of the previous release lacks the request, and the trash is empty until the finalization.
-            Err(Error::Metadata(MetadataError::InvalidRequest(_))) => Ok(TrashPage::default()),
-            result => result,
-        }
+        self.trace_file_call("list_trash", directory, self.context.call_metadata(request)).await
     }
 
     /// Gives each file of the trash of `directory` the name beside it, or else changes nothing. A directory comes back

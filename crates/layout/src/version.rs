@@ -11,8 +11,10 @@ pub struct ClusterVersion(pub u8);
 
 impl ClusterVersion {
     /// The version of the previous release, whose nodes can share a cluster with this build.
-    pub const PREVIOUS: Self = Self(4);
-    pub const CURRENT: Self = Self(5);
+    pub const PREVIOUS: Self = Self(5);
+    pub const CURRENT: Self = Self(6);
+    /// The version of a node that reports none.
+    pub const UNREPORTED: Self = Self(4);
 
     /// The gate of everything that the previous release lacks. The next release deletes what runs while it is closed.
     pub fn is_current(self) -> bool {

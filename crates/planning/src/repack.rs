@@ -3,7 +3,7 @@
 use stripefs_controller_state::record::{
     FileRecord, MigrationIntent, MigrationKind, RepackCause, compute_coded_size,
 };
-use stripefs_layout::{ClusterVersion, Placement};
+use stripefs_layout::Placement;
 
 use crate::cluster::ClusterMap;
 use crate::groups::{choose_geometry, get_group_threshold};
@@ -92,19 +92,14 @@ pub fn is_loosely_packed(cluster: &ClusterMap, record: &FileRecord, min_saved_by
 }
 
 /// Returns whether a sealed file has shards in a nearly full pool, and its repack fits now.
-pub fn can_relieve_pool(
-    cluster: &ClusterMap,
-    record: &FileRecord,
-    min_copies: u8,
-    version: ClusterVersion,
-) -> bool {
+pub fn can_relieve_pool(cluster: &ClusterMap, record: &FileRecord, min_copies: u8) -> bool {
     let mut targets = record.list_shards().map(|(_, shard)| shard.location.target);
     // What the last repack has left would otherwise be repacked at every scan.
     if record.striping.is_packed || !targets.any(|target| cluster.get_pool(target).space.is_near_limit()) {
         return false;
     }
     let (cause, file) = (RepackCause::Age, (record, &ObjectSizes::default()));
-    if version.is_current() && is_recoded_in_place(cluster, record, cause) {
+    if is_recoded_in_place(cluster, record, cause) {
         return plan_recode(cluster, file, cause, record.size, record.revision).is_ok();
     }
     let intent = MigrationIntent::new(MigrationKind::Repack { cause, placement: Placement::default() }, None);

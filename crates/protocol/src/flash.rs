@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FlashState {
-    /// The journal is being created, or the upgrade is not finalized.
+    /// The journal is being created.
     #[default]
     Starting,
     Active,

@@ -17,7 +17,7 @@ pub use crate::definition::Schema;
 use crate::definition::{Definition, remove_module_paths};
 use crate::tracer::Tracer;
 
-const RELEASED_EXTENSION: &str = "v4.schema";
+const RELEASED_EXTENSION: &str = "v5.schema";
 
 impl Schema {
     /// `label` says where values of `T` are stored or sent.
@@ -34,7 +34,7 @@ impl Schema {
         }
     }
 
-    /// Panics unless this schema extends the previous release's, which is in `NAME.v4.schema` beside the absolute `path`,
+    /// Panics unless this schema extends the previous release's, which is in `NAME.v5.schema` beside the absolute `path`,
     /// and equals the file at `path`. `UPDATE_EXPECT=1` rewrites only the latter.
     pub fn assert_matches_file(&self, path: impl AsRef<Path>) {
         let (current, released_path) = (self.to_string(), path.as_ref().with_extension(RELEASED_EXTENSION));

@@ -146,7 +146,7 @@ impl Scenario {
             .await?;
         }
         self.wait_for_convergence().await?;
-        if random.draw_bool(0.4) && self.cluster.is_finalized() {
+        if random.draw_bool(0.4) {
             LossRound { cluster: &self.cluster, client: &self.client }.run_round().await?;
             self.wait_for_convergence().await?;
         }
@@ -167,11 +167,8 @@ impl Scenario {
             None
         };
         workload.counter.lock().clone_from(&counter);
-        let recoverable_files = if cluster.is_finalized() {
-            self.require_success("a create", RecoverableFile::create_files(&self.client)).await?
-        } else {
-            Vec::new()
-        };
+        let recoverable_files =
+            self.require_success("a create", RecoverableFile::create_files(&self.client)).await?;
         (0..cluster.client_count).for_each(|index| workload.start_client(index));
 
         let injector = FaultInjector::new(workload, &self.client, self.options.fault);
@@ -218,7 +215,7 @@ impl Scenario {
         let finalization =
             cluster.finalize_upgrade(&self.client, random.draw_duration(1000.0..40_000.0), is_running);
         let import = async {
-            if cluster.is_finalized() && !cluster.is_overloaded && random.draw_bool(0.25) {
+            if !cluster.is_overloaded && random.draw_bool(0.25) {
                 ImportRound { workload, client: &self.client }.run_round().await?;
             }
             Ok(())

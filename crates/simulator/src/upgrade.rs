@@ -12,7 +12,7 @@ use crate::cluster::Cluster;
 
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(500);
 const RELEASED_SCHEMAS: [&str; 2] =
-    [include_str!("../../metadata/state.v4.schema"), include_str!("../../controller-state/state.v4.schema")];
+    [include_str!("../../metadata/state.v5.schema"), include_str!("../../controller-state/state.v5.schema")];
 
 /// A replica of the previous release writes no other table, so its state would differ.
 pub(crate) fn check_tables(view: &dyn View) -> Result<(), Violation> {

@@ -78,8 +78,8 @@ fn every_restore_of_the_metadata_matches_the_model() {
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     for kind in [
-        "restored version 4, 4",
-        "restored version 4, 5",
+        "restored version 5, 5",
+        "restored version 5, 6",
         "restored: Some(Unchanged)",
         "restored: Some(Rebuilt)",
         "restored beside a loss: Some(Damaged)",

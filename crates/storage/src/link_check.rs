@@ -71,9 +71,6 @@ async fn drops_packets_to_leader(node: &Node) -> bool {
 
 /// Returns whether `member` answers a small call of this server, but a third storage server no large one.
 async fn drops_packets_to_peer(node: &Node, member: SocketAddr) -> bool {
-    if !node.get_cluster_version().is_current() {
-        return false;
-    }
     let request = ChoosePeer { excluded_addresses: [node.options.address, member] };
     let replies =
         join(node.transport.call(member, Lane::Control, ReadClock), node.metadata.call(request, None));

@@ -19,7 +19,7 @@ impl VersionLink {
         Self { incarnation, finalization: SetOnce::new() }
     }
 
-    /// Returns `None` if the leader is of the previous release, or has not answered within `timeout`.
+    /// Returns `None` if the leader has not answered within `timeout`.
     pub async fn send_report(
         &self,
         metadata: &MetadataClient,

@@ -61,7 +61,7 @@ impl Context {
     /// Sends the statistics that would otherwise end with this client.
     pub(crate) async fn send_last_job_report(&self, session: &Session) {
         let has_job = self.meter.jobs.states.lock().keys().any(|owner| owner.job.is_some());
-        if has_job && self.get_cluster_version().is_current() {
+        if has_job {
             self.send_job_reports(session).await;
         }
     }
@@ -70,9 +70,8 @@ impl Context {
     pub(crate) async fn report_jobs(&self, session: &Session) -> ! {
         let table = &self.meter.jobs;
         loop {
-            // The reply that opens the gate follows the start of the session at once.
             self.runtime.sleep(MIN_REPORT_INTERVAL).await;
-            let is_limited = self.get_cluster_version().is_current() && self.send_job_reports(session).await;
+            let is_limited = self.send_job_reports(session).await;
             table.remove_unused_entries(self.runtime.get_boot_time());
             let interval = if is_limited { LIMITED_REPORT_INTERVAL } else { REPORT_INTERVAL };
             _ = self

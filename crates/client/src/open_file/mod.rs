@@ -100,8 +100,6 @@ pub(crate) struct OpenFile {
     allowance: allowance::Allowance,
     restores: Rounds<(), Error>,
     snapshots: Rounds<Arc<Snapshot>, Error>,
-    /// The end of the last append that a query of the size has waited for in vain.
-    stalled_append_end: std::sync::atomic::AtomicU64,
     /// The last read from the known size or beyond has found no data.
     has_read_past_end: std::sync::atomic::AtomicBool,
     locks: Mutex<LockTable>,
@@ -143,7 +141,6 @@ impl OpenFile {
             allowance: Default::default(),
             restores: Rounds::default(),
             snapshots: Rounds::default(),
-            stalled_append_end: Default::default(),
             has_read_past_end: Default::default(),
             locks: Mutex::default(),
             locking_handles: Mutex::default(),

@@ -1,11 +1,10 @@
 //! Hides the sizes that a file has while an append across a stripe unit's end is being copied.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stripefs_flow::Backoff;
-use stripefs_protocol::metadata::{CompleteAppend, GetClusterVersion, LostOverflow};
+use stripefs_protocol::metadata::{CompleteAppend, LostOverflow};
 use stripefs_protocol::storage::StorageError;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 
@@ -34,38 +33,23 @@ impl OpenFile {
             tokio::select! {
                 biased;
                 result = self.wait_for_record_end(snapshot) => result,
-                result = self.complete_stalled_appends() => {
-                    result?;
-                    let snapshot = self.query_snapshot().await?;
-                    let record_end = snapshot.find_uncopied_overflow().map_or(0, |(_, range)| range.end);
-                    self.stalled_append_end.store(record_end, Relaxed);
-                    Ok(snapshot)
-                }
+                Err(error) = self.complete_stalled_appends() => Err(error),
             }
         })
         .await
     }
 
-    /// Makes the leader copy the overflow after each `SILENCE_TIMEOUT`. It succeeds only before the finalization of
-    /// cluster version 5, when nobody may complete the append of a dead client.
-    async fn complete_stalled_appends(&self) -> Result<()> {
+    /// Makes the leader copy the overflow after each `SILENCE_TIMEOUT`.
+    async fn complete_stalled_appends(&self) -> Result<std::convert::Infallible> {
         let context = &self.context;
-        context.runtime.sleep(SILENCE_TIMEOUT).await;
-        // A client without a session has not learned the version.
-        if !context.get_cluster_version().is_current() {
-            let version = context.call_metadata_once(GetClusterVersion, Some(SILENCE_TIMEOUT)).await;
-            if !version.is_ok_and(|version| version.is_current()) {
-                return Ok(());
-            }
-        }
         loop {
+            context.runtime.sleep(SILENCE_TIMEOUT).await;
             let file = self.id;
             if let Some(LostOverflow { object, range }) =
                 context.call_metadata(CompleteAppend { file }).await?
             {
                 return Err(Error::Storage { file, object, error: StorageError::DataLost(range) });
             }
-            context.runtime.sleep(SILENCE_TIMEOUT).await;
         }
     }
 
@@ -73,10 +57,9 @@ impl OpenFile {
         let mut delay = Duration::ZERO;
         loop {
             let record_end = snapshot.find_uncopied_overflow().map(|(_, range)| range.end);
-            let is_current = self.context.get_cluster_version().is_current();
             match record_end {
                 _ if snapshot.view.is_sealed => return Ok(snapshot),
-                Some(end) if is_current || end != self.stalled_append_end.load(Relaxed) => {
+                Some(_) => {
                     delay = POLL_BACKOFF.increase_delay(delay);
                     self.context.runtime.sleep(delay).await;
                 }

@@ -155,7 +155,7 @@ impl WriteBack<'_> {
         ages: &[PageAge],
     ) -> Result<Option<Runs>> {
         let context = &self.file.context;
-        if ages.is_empty() || !context.get_cluster_version().is_current() {
+        if ages.is_empty() {
             return Ok(Some(Runs::new()));
         }
         let get_elapsed_time = || context.runtime.get_boot_time() - self.pages.start_time;

@@ -234,7 +234,7 @@ impl Context {
         is_new_term: bool,
     ) -> Result<()> {
         let time = self.write_clock.get_time(&self.runtime);
-        if is_new_term && time - leader_time > CLOCK_TOLERANCE && self.get_cluster_version().is_current() {
+        if is_new_term && time - leader_time > CLOCK_TOLERANCE {
             send_time = self.runtime.get_boot_time();
             leader_time =
                 Box::pin(self.call_metadata_on_lane(Lane::Poll, ReportClock { time }, Some(SILENCE_TIMEOUT)))

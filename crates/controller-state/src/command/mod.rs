@@ -33,8 +33,8 @@ use crate::{UpdateError, migration};
 
 /// Commands whose first byte is at least this belong to [`apply_command`]. The byte is the format version.
 pub const FIRST_COMMAND_TAG: u8 = 128;
-/// Of the cluster versions 3 and 4.
-const PREVIOUS_COMMAND_TAG: u8 = FIRST_COMMAND_TAG + 2;
+/// Of cluster version 5. Versions 3 and 4 share the tag below it.
+const PREVIOUS_COMMAND_TAG: u8 = FIRST_COMMAND_TAG + 3;
 /// A replica of the previous release stops at this tag, instead of applying the command by its own rules.
 const COMMAND_TAG: u8 = PREVIOUS_COMMAND_TAG + 1;
 
@@ -112,7 +112,7 @@ impl Command {
     /// Fails if the nodes of a cluster with `version` could not decode the command.
     pub fn encode_for_version(&self, version: ClusterVersion) -> Result<Vec<u8>, MetadataError> {
         static RELEASED_VARIANTS: LazyLock<ReleasedVariants> =
-            LazyLock::new(|| ReleasedVariants::parse_schema(include_str!("../../state.v4.schema")));
+            LazyLock::new(|| ReleasedVariants::parse_schema(include_str!("../../state.v5.schema")));
         RELEASED_VARIANTS.check_command(self, version)?;
         Ok(if version.is_current() {
             self.encode_command()

@@ -89,7 +89,7 @@ pub fn truncate_file(
     if size > MAX_FILE_SIZE {
         return Err(FileError::FileTooLarge.into());
     }
-    let is_current = get_cluster_version(transaction)?.is_current();
+    let is_version_5 = get_cluster_version(transaction)? >= stripefs_layout::ClusterVersion(5);
     let mut update = FileUpdate::load(transaction, file)?;
     update.delete_proven_size()?;
     let record = &mut update.record;
@@ -99,7 +99,7 @@ pub fn truncate_file(
         && record.archive == ArchiveRecord::default()
         && record.migration.is_none()
         && record.queued_migrations.is_empty();
-    if !(is_current && is_new && size == record.size) {
+    if !(is_version_5 && is_new && size == record.size) {
         record.start_barrier(Some(size), true);
     }
     record.size = size;

@@ -181,7 +181,7 @@ fn drop_ended_read_only_sets(view: &dyn View, object: &mut ObjectRecord) -> Resu
         let members: Vec<_> = members.collect::<Result<_, _>>()?;
         let needs_version_4_fence = prior.mode == AccessMode::Sealed
             && members.iter().all(|member| member.is_unchanged_since(prior.epoch))
-            && !crate::get_cluster_version(view)?.is_current();
+            && crate::get_cluster_version(view)? < stripefs_layout::ClusterVersion(5);
         if needs_version_4_fence
             || prior.needs_fence(members.iter().map(|member| (&member.target, &member.server)))
         {

@@ -33,7 +33,7 @@ pub fn set_tier(transaction: &mut dyn Transaction, command: SetTier) -> Result<(
 }
 
 pub fn record_abandonment(transaction: &mut dyn Transaction) -> Result<(), StoreError> {
-    if crate::get_cluster_version(transaction)?.is_current() {
+    if crate::get_cluster_version(transaction)? >= stripefs_layout::ClusterVersion(5) {
         HAS_ABANDONED_TIER.put_row(transaction, &(), &());
     }
     Ok(())

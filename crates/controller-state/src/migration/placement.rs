@@ -11,7 +11,7 @@ use crate::record::{FileUpdate, MigrationIntent, MigrationKind, TargetMembership
 pub(super) fn queue_return(update: &mut FileUpdate, aborted: &MigrationIntent) -> Result<(), StoreError> {
     let own = update.record.get_striping().placement.clone();
     let Some(requested) = aborted.get_placement() else { return Ok(()) };
-    if !get_cluster_version(update.transaction)?.is_current() {
+    if get_cluster_version(update.transaction)? < stripefs_layout::ClusterVersion(5) {
         return Ok(());
     }
     // That migration moves these replicas too, and may replace the file's placement.

@@ -132,7 +132,7 @@ pub(crate) fn index_unreferenced_copy(
     file: FileId,
     copy: ArchiveCopyId,
 ) -> Result<(), StoreError> {
-    if crate::get_cluster_version(transaction)?.is_current() {
+    if crate::get_cluster_version(transaction)? >= stripefs_layout::ClusterVersion(5) {
         UNREFERENCED_COPIES.put_row(transaction, &copy, &file);
         FILE_UNREFERENCED_COPIES.put_row(transaction, &(file, copy), &());
     }

@@ -59,7 +59,9 @@ pub fn add_absent_holder(
     file: FileId,
     session: SessionId,
 ) -> Result<(), StoreError> {
-    if crate::get_cluster_version(transaction)?.is_current() && FILES.get_row(transaction, &file)?.is_some() {
+    if crate::get_cluster_version(transaction)? >= stripefs_layout::ClusterVersion(5)
+        && FILES.get_row(transaction, &file)?.is_some()
+    {
         let mut sessions = ABSENT_HOLDERS.get_row(transaction, &file)?.unwrap_or_default();
         sessions.insert(session);
         ABSENT_HOLDERS.put_row(transaction, &file, &sessions);

@@ -110,7 +110,7 @@ impl FileRecord {
 pub(super) fn refuse_violation(view: &dyn View, file: FileId, violation: &str) -> Result<(), UpdateError> {
     let is_stored_record_valid =
         FILES.get_row(view, &file)?.is_none_or(|stored| stored.check_invariants().is_ok());
-    if is_stored_record_valid && crate::get_cluster_version(view)?.is_current() {
+    if is_stored_record_valid && crate::get_cluster_version(view)? >= stripefs_layout::ClusterVersion(5) {
         let reason = format!("the command would violate an invariant of file {file}: {violation}");
         return Err(MetadataError::Unavailable(reason).into());
     }

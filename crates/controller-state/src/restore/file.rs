@@ -153,7 +153,7 @@ pub fn restore_file(
     };
     if let Some(later) = all_evidence.decode_newest_label()?
         && later.record.generation.get_branch() > summary.record.generation.get_branch()
-        && crate::get_cluster_version(update.transaction)?.is_current()
+        && crate::get_cluster_version(update.transaction)? >= stripefs_layout::ClusterVersion(5)
     {
         summary.add_branch_groups(&later);
     }

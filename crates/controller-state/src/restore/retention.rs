@@ -20,5 +20,5 @@ pub(crate) fn is_shard_retained(
         generation.get_branch() > 0 && generation.0 % Generation::BRANCH_LENGTH < SKIPPED_GENERATION_COUNT;
     Ok(is_doubtful
         && Some(replica) <= LAST_RETAINED_REPLICA.get_row(view, &())?
-        && crate::get_cluster_version(view)?.is_current())
+        && crate::get_cluster_version(view)? >= stripefs_layout::ClusterVersion(5))
 }

@@ -67,10 +67,6 @@ impl Controller {
     async fn change_tier(&self, request: ConfigureTier, is_default: bool) -> Result<(), MetadataError> {
         let ConfigureTier { location, abandons_copies } = request;
         check_location(&location)?;
-        if matches!(location, TierLocation::S3WithKeyFile { .. }) && !self.get_cluster_version().is_current()
-        {
-            return Err(MetadataError::from_pending_finalization("a key file on the servers"));
-        }
         let (previous, has_copies) = self.read_state(|view, _| {
             Ok((TIER.get_row(view, &())?, !ARCHIVE_COPIES.scan_rows(view, &(), None, 1)?.is_empty()))
         })?;

@@ -64,7 +64,7 @@ async fn scan_files(controller: &Arc<Controller>) -> Result<(), MetadataError> {
     let end = controller.read_state_in_background(|view, _| find_last_file(view)).await?;
     while cursor < Some(end) {
         let (reader, start_time) = (controller.clone(), runtime.get_boot_time());
-        let (now, version) = (SystemTime::from(runtime.get_wall_time()), controller.get_cluster_version());
+        let now = SystemTime::from(runtime.get_wall_time());
         let page = controller.read_state_in_background(move |view, _| {
             let mut rows = FILES.scan_rows(view, &(), cursor.as_ref(), PAGE_SIZE)?;
             let last_file = rows.last().map(|(file, _)| *file);
@@ -73,7 +73,7 @@ async fn scan_files(controller: &Arc<Controller>) -> Result<(), MetadataError> {
                 let is_old =
                     now.duration_since(record.change_time.into()).is_ok_and(|age| age >= options.repack_age);
                 is_loosely_packed(&cluster, record, options.min_repack_bytes)
-                    && (is_old || can_relieve_pool(&cluster, record, options.min_copies, version))
+                    && (is_old || can_relieve_pool(&cluster, record, options.min_copies))
             });
             Ok((Vec::from_iter(rows.into_iter().map(|(file, record)| (file, record.revision))), last_file))
         });

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::migration::MigrationChange;
-use stripefs_controller_state::record::{MigrationIntent, MigrationKind, RepackCause};
-use stripefs_layout::Placement;
+use stripefs_controller_state::record::RepackCause;
 use stripefs_planning::recode::{needs_narrower_groups, plan_recode};
-use stripefs_planning::restripe::{RestripeBlocker, plan_restripe};
+use stripefs_planning::restripe::RestripeBlocker;
 use stripefs_planning::shard_repairs::is_unblocked_by_abort;
 
 use super::migration::report_drain_blocker;
@@ -19,17 +18,6 @@ const REPACK_RETRY_DELAY: Duration = Duration::from_secs(1);
 impl Step<'_> {
     pub(super) fn needs_narrower_groups(&self) -> bool {
         needs_narrower_groups(self.cluster, self.record)
-    }
-
-    /// Returns whether a drain needs a repack of the file, which in cluster version 4 can only follow the running fill.
-    pub(super) fn is_drain_waiting_for_fill(&self) -> bool {
-        !self.is_version_current
-            && !self.are_migrations_paused
-            && self
-                .record
-                .list_live_shards()
-                .any(|(_, shard)| self.cluster.is_draining(shard.location.target))
-            && self.needs_narrower_groups()
     }
 
     /// Call if a drain has no move. Only the end of the recode or the fill then frees the old shards on its servers.
@@ -60,10 +48,6 @@ impl Reconciler {
             Ok(false) => {
                 step.report_repair_blocker("no other failure domain is up and has space for its shard")
             }
-            Err(_)
-                if !step.is_version_current
-                    && record.has_backing_work()
-                    && record.get_restore().is_none() => {}
             Err(reason) => step.report_repair_blocker(reason),
         }
         let is_repack_queued = repack == Ok(true);
@@ -86,18 +70,9 @@ impl Reconciler {
         let (cluster, record) = (step.cluster, step.record);
         if !step.needs_narrower_groups() {
             return Ok(false);
-        } else if record.has_backing_work() && !step.is_version_current {
-            return Err("it is repacked for fewer failure domains once its fill has ended".into());
         }
-        let intent =
-            MigrationIntent::new(MigrationKind::Repack { cause, placement: Placement::default() }, None);
-        let (sizes, min_copies) = (self.estimate_sizes(record), step.options.min_copies);
-        let file = (record, &self.space.sizes);
-        let blocker = match step.is_version_current {
-            true => plan_recode(cluster, file, cause, sizes.0, self.seed).err(),
-            false => plan_restripe(cluster, file, &intent, sizes, min_copies, self.seed).err(),
-        };
-        if let Some(blocker) = blocker {
+        let (size, _) = self.estimate_sizes(record);
+        if let Err(blocker) = plan_recode(cluster, (record, &self.space.sizes), cause, size, self.seed) {
             let reason = match blocker {
                 RestripeBlocker::AwaitsSpace => "that waits for space".into(),
                 RestripeBlocker::Abort(reason) => reason,

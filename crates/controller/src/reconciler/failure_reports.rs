@@ -384,9 +384,7 @@ fn collect_failures(
     reports.entries.retain(|entry| now - entry.time < REPORT_LIFETIME);
     reports.has_waiting_client &= !reports.entries.is_empty();
     failures.has_waiting_client = reports.has_waiting_client;
-    if step.is_version_current {
-        failures.ended_epochs = list_ended_epochs(cluster, object);
-    }
+    failures.ended_epochs = list_ended_epochs(cluster, object);
     for entry in &reports.entries {
         let Some(replica) = object.find_replica(entry.replica) else { continue };
         // A report about an earlier process is void; destinations are called outside of any epoch.

@@ -235,9 +235,7 @@ impl Reconciler {
             return;
         }
         let objects = self.list_unfilled_objects(record);
-        // Any user can limit a restore, which must not let them hold up a drain.
-        let ignores_limit = self.shards.is_repair_blocked
-            || (record.get_restore().is_some() && step.is_drain_waiting_for_fill());
+        let ignores_limit = self.shards.is_repair_blocked;
         let bandwidth_limit = fill.intent.bandwidth_limit.filter(|_| !ignores_limit);
         let bandwidth_limit = bandwidth_limit.map(|limit| (limit / objects.len().max(1) as u64).max(1));
         let priority = self.get_fill_priority(&fill.intent);

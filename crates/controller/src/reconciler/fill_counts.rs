@@ -45,7 +45,7 @@ impl CountState {
 }
 
 fn needs_map(step: &Step) -> bool {
-    step.record.get_fill().is_some() && step.record.get_backed_bytes() > 0 && step.is_version_current
+    step.record.get_fill().is_some() && step.record.get_backed_bytes() > 0
 }
 
 impl Reconciler {

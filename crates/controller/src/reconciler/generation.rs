@@ -10,7 +10,6 @@ use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState};
 use stripefs_layout::{BootTime, Generation};
 use stripefs_planning::allocation;
 use stripefs_planning::cluster::TICK_INTERVAL;
-use stripefs_planning::failover::is_object_lost;
 use stripefs_planning::groups::needs_groups;
 use stripefs_planning::hash::hash_pair;
 use stripefs_protocol::metadata::{MetadataError, estimate_stored_bytes};
@@ -95,7 +94,7 @@ impl Reconciler {
     }
 
     pub(super) fn update_committed_generation(&mut self, step @ &Step { record, cluster, .. }: &Step) {
-        let generations = record.objects.iter().map(|object| match step.omits_object(object) {
+        let generations = record.objects.iter().map(|object| match object.is_lost() {
             true => record.generation,
             false => self.objects[&object.id].configure.get_committed_generation(),
         });
@@ -114,20 +113,17 @@ impl Reconciler {
     pub(super) fn plan_generation_confirmation(&mut self, step: &mut Step) {
         // The record must keep the changes for a history that lacks them, and the totals are not final.
         let (record, generation) = (step.record, self.progress.committed_generation);
-        let mut present = record.objects.iter().filter(|object| !step.omits_object(object));
+        let mut present = record.objects.iter().filter(|object| !object.is_lost());
         if present.any(|object| self.objects[&object.id].configure.is_provisional) {
             return;
         }
         let lacks_generation = |object: &ObjectRecord| {
-            step.omits_object(object)
-                || self.objects[&object.id].configure.get_committed_generation() < generation
+            object.is_lost() || self.objects[&object.id].configure.get_committed_generation() < generation
         };
         if (generation > record.confirmed_generation && record.list_current_objects().any(lacks_generation))
-            || record.list_current_objects().any(|object| step.omits_object(object))
+            || record.list_current_objects().any(|object| object.is_lost())
         {
-            // Version 4 drops the pending truncates, and so must wait if one has followed the loss.
-            let is_due = generation > record.confirmed_generation
-                && (step.is_version_current || record.can_omit_lost_objects());
+            let is_due = generation > record.confirmed_generation;
             return step.changes.extend(is_due.then_some(FileChange::ConfirmPartialGeneration(generation)));
         }
         let mut totals = ObjectTotals { stored_bytes: Some(0), ..ObjectTotals::default() };
@@ -177,8 +173,7 @@ impl Reconciler {
                 FileChange::PrepareWrite { .. } | FileChange::Backing(BackingChange::Restripe(_))
             )
         };
-        if !step.is_version_current
-            || record.seal_state != SealState::Sealing
+        if record.seal_state != SealState::Sealing
             || !step.changes.iter().any(ends_seal)
             || !step.changes.iter().all(keeps_seal)
         {
@@ -254,13 +249,7 @@ impl Reconciler {
         if step.record.seal_state != SealState::Unsealed {
             // Readers would wait for the seal, and the seal for another failure domain or a lost disk.
             let has_clean_copy = step.record.get_clean_copy().is_some();
-            let lacks_version_4_object = !step.is_version_current
-                && has_clean_copy
-                && step.record.objects.iter().any(|object| is_object_lost(step.cluster, object));
-            if step.record.seal_state == SealState::Sealing
-                && ((!can_seal && !step.record.is_released())
-                    || (lacks_version_4_object && step.changes.is_empty()))
-            {
+            if step.record.seal_state == SealState::Sealing && !can_seal && !step.record.is_released() {
                 step.changes.push(match has_clean_copy {
                     true => FileChange::KeepTotals,
                     false => {

@@ -65,10 +65,10 @@ pub struct ObjectRecode {
 }
 
 impl Step<'_> {
-    /// Returns the cause of `intent` if it is a repack that runs in place. Cluster version 4 restripes instead.
+    /// Returns the cause of `intent` if it is a repack that runs in place.
     pub(super) fn find_recode_cause(&self, intent: &MigrationIntent) -> Option<RepackCause> {
         let MigrationKind::Repack { cause, .. } = intent.kind else { return None };
-        (self.is_version_current && is_recoded_in_place(self.cluster, self.record, cause)).then_some(cause)
+        is_recoded_in_place(self.cluster, self.record, cause).then_some(cause)
     }
 
     fn can_recode_object(&self, object: &ObjectRecord) -> bool {

@@ -57,7 +57,7 @@ fn are_shards_measured(step: &Step) -> bool {
     step.record.list_shards().all(|(_, shard)| {
         let awaits_server =
             shard.sync == Some(SyncReason::Sweep) && !step.cluster.is_reachable(shard.location.target);
-        shard.is_idle() || (awaits_server && step.is_version_current)
+        shard.is_idle() || awaits_server
     })
 }
 
@@ -104,8 +104,7 @@ impl Reconciler {
     #[cfg(feature = "fault-injection")]
     fn draw_recode_cause(&self, step: &Step) -> Option<RepackCause> {
         let (record, interval) = (step.record, step.options.random_recode_interval?);
-        let is_candidate = step.is_version_current
-            && record.queued_migrations.is_empty()
+        let is_candidate = record.queued_migrations.is_empty()
             && record.get_recode().is_none()
             && record.list_open_groups().next().is_some()
             && (step.has_writers || record.generation.0 <= record.barrier_generation.0 + 1);

@@ -60,7 +60,6 @@ pub(super) struct Step<'a> {
     pub first_queued_migration: Option<(MigrationId, MigrationIntent)>,
     pub has_queued_recovery: bool,
     pub are_migrations_paused: bool,
-    pub is_version_current: bool,
     pub has_writers: bool,
     /// Zero unless a request waits for objects or groups.
     pub writer_count: usize,

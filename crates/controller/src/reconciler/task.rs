@@ -196,7 +196,6 @@ impl ReconcilerTask {
             first_queued_migration,
             has_queued_recovery,
             are_migrations_paused: counters.are_migrations_paused,
-            is_version_current: controller.get_cluster_version().is_current(),
             has_writers,
             writer_count,
             has_frozen_lock,

@@ -68,7 +68,6 @@ impl Fixture {
             first_queued_migration: self.queued_migration.clone(),
             has_queued_recovery: false,
             are_migrations_paused: false,
-            is_version_current: true,
             has_writers: self.has_writers,
             writer_count: 0,
             has_frozen_lock: false,

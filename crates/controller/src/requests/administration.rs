@@ -127,9 +127,6 @@ impl Controller {
 
     /// Fails with `Unavailable` while a lease on a replica of the failed target may last.
     pub async fn declare_target_lost(&self, target: stripefs_layout::TargetId) -> Result<(), MetadataError> {
-        if !self.get_cluster_version().is_current() {
-            return Err(MetadataError::from_pending_finalization("`server declare-lost`"));
-        }
         let registration = self.read_state(|_, _| {
             let cluster = self.cluster.read();
             Ok(match cluster.targets.get(&target) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState, SyncReason};
 use stripefs_layout::{FileId, Generation};
 use stripefs_planning::cluster::ClusterMap;
-use stripefs_planning::failover::{is_epoch_stale, is_object_lost};
+use stripefs_planning::failover::is_epoch_stale;
 use stripefs_planning::groups::{SHARED_WRITER_COUNT, get_growth_threshold, may_be_whole_file, needs_groups};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::coding::GroupThreshold;
@@ -74,14 +74,9 @@ fn list_usable_pools(cluster: &ClusterMap, record: &FileRecord) -> BTreeSet<Opti
 }
 
 impl Controller {
-    /// Decides only the width of new objects and groups. Version 4 cannot narrow a file, so each counts as shared.
+    /// Decides only the width of new objects and groups.
     pub(crate) fn estimate_writer_count(&self, file: FileId) -> usize {
-        let writer_count = self.locks.estimate_writer_count(file).unwrap_or(SHARED_WRITER_COUNT);
-        if self.get_cluster_version().is_current() {
-            writer_count
-        } else {
-            writer_count.max(SHARED_WRITER_COUNT)
-        }
+        self.locks.estimate_writer_count(file).unwrap_or(SHARED_WRITER_COUNT)
     }
 
     /// Returns the file's layout once it is in effect. A sealed layout's capability permits only reads.
@@ -143,7 +138,7 @@ impl Controller {
                 self.runtime.sleep(RETRY_DELAY).await;
                 return Err(error);
             } else if elapsed >= MAX_WAIT {
-                return Err(self.describe_blocker(request.file, &record, pending_write.is_none()));
+                return Err(Self::describe_blocker(&record));
             } else if subscription.take_if(|current| current.progress.has_ended).is_some() {
                 self.runtime.sleep(RETRY_DELAY).await;
                 continue;
@@ -165,14 +160,7 @@ impl Controller {
         }
     }
 
-    fn describe_blocker(&self, file: FileId, record: &FileRecord, is_read: bool) -> MetadataError {
-        let cluster = self.cluster.read();
-        if let Some(object) = record.objects.iter().find(|object| is_object_lost(&cluster, object))
-            && !self.get_cluster_version().is_current()
-            && !(is_read && record.can_omit_lost_objects())
-        {
-            return MetadataError::ObjectLost { file, object: object.id };
-        }
+    fn describe_blocker(record: &FileRecord) -> MetadataError {
         MetadataError::Unavailable(match record.objects.iter().find(|object| !object.is_activated) {
             Some(object) => format!("object {} has not activated epoch {}", object.id, object.get_epoch()),
             None => format!("not every object has committed generation {}", record.generation),
@@ -246,7 +234,7 @@ impl Controller {
     pub async fn wait_until_in_effect(self: &Arc<Self>, file: FileId) -> Result<(), MetadataError> {
         match self.runtime.run_with_timeout(MAX_WAIT, self.wait_for_barrier(file)).await {
             Ok(result) => result,
-            Err(_) => Err(self.describe_blocker(file, &self.load_file(file)?, false)),
+            Err(_) => Err(Self::describe_blocker(&self.load_file(file)?)),
         }
     }
 

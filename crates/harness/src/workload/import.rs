@@ -42,7 +42,7 @@ async fn publish_tree(
     Ok(pass.import)
 }
 
-/// The import is refused before the finalization, and if the storage servers run on other machines.
+/// The import is refused if the storage servers run on other machines.
 pub fn import_file(worker: &mut Worker) {
     let workload = worker.workload;
     let (number, mount_index) = (workload.allocate_number(), worker.choose_mount());

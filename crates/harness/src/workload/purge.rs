@@ -40,7 +40,6 @@ pub fn purge_idle_file(worker: &mut Worker) {
         pool: None,
     };
     let requests = &administrator.requests;
-    // It is refused until an upgrade is finalized.
     if administrator.block_on(requests.call_with_id(|id| AddPolicy { id, name: name.clone(), rule })).is_ok()
     {
         _ = watch_directory(worker, &directory, start_time);

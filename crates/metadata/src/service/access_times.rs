@@ -56,9 +56,7 @@ impl Leader {
     /// Call while a client holds `file`, whose stored time is `access_time`.
     pub fn record_access(&self, file: FileId, access_time: Timestamp) {
         let age_seconds = self.clock.get_time().seconds.saturating_sub(access_time.seconds);
-        if age_seconds >= self.access_times.resolution_seconds.load(Relaxed).into()
-            && self.controller.get_cluster_version().is_current()
-        {
+        if age_seconds >= self.access_times.resolution_seconds.load(Relaxed).into() {
             self.access_times.pending_files.lock().insert(file, access_time);
         }
     }

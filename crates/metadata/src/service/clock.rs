@@ -210,12 +210,9 @@ impl Leader {
         }
     }
 
-    /// From the finalization of version 5 on, commits the clock periodically, and after each step in either direction.
+    /// Commits the clock periodically, and after each step in either direction.
     async fn record_clock(&self) {
         self.runtime.sleep(POLL_INTERVAL).await;
-        while !self.controller.get_cluster_version().is_current() {
-            self.runtime.sleep(POLL_INTERVAL).await;
-        }
         loop {
             let commit_record = || async {
                 let (time, boot_time) = (self.clock.get_time(), self.runtime.get_boot_time());

@@ -18,10 +18,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Leader {
     pub async fn begin_import(&self, request: BeginImport) -> Result<ImportStatus> {
-        // Before the finalization, the command's refusal names the step to take.
-        if self.controller.get_cluster_version().is_current() {
-            self.controller.probe_source(&request.source).await?;
-        }
+        self.controller.probe_source(&request.source).await?;
         let import: ImportId = self.commit_change(Change::Import(ImportChange::Begin(request))).await?;
         let mut imports = self.read_applied_state(list_imports).await?.into_iter();
         let removal = || MetadataError::InvalidRequest(format!("import {import} was removed")).into();

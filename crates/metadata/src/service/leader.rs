@@ -163,11 +163,11 @@ impl Leader {
     pub async fn start(replica: &Replica, term: u64) -> Result<Arc<Self>> {
         let Replica { runtime, transport, store, options, .. } = replica;
         let view = store.get_view();
-        // The view has all commands of earlier terms, so only a new cluster has no version. Data of the releases before the
-        // previous one rises to its version, since their nodes cannot connect.
+        // The view has all commands of earlier terms, so only a new cluster has no version.
         let version = match runtime.run_blocking(move || check_schema(&*view)).await? {
-            None if !options.starts_unfinalized => ClusterVersion::CURRENT,
-            stored_version => stored_version.unwrap_or_default().max(ClusterVersion::PREVIOUS),
+            None if options.starts_unfinalized => ClusterVersion::PREVIOUS,
+            None => ClusterVersion::CURRENT,
+            Some(stored_version) => stored_version.max(ClusterVersion(4)),
         };
         let clock = replica.clock_observer.continue_clock(runtime, store).await;
         let change = Change::BeginTerm { root: options.root_directory, new_key: generate_key(runtime) };
@@ -178,6 +178,12 @@ impl Leader {
             runtime.get_boot_time(),
         )
         .await?;
+        // Older data rises by the previous release's own command, which replicas of that release apply alike.
+        if version < ClusterVersion::PREVIOUS {
+            let command = Command { term, time: clock.get_time(), change: Change::FinalizeUpgrade };
+            commit_command::<()>(&**store, ClusterVersion::PREVIOUS, command, runtime.get_boot_time())
+                .await?;
+        }
 
         // No command of an earlier term applies from here on, so this view has every inherited session.
         let view = store.get_view();

@@ -203,9 +203,7 @@ impl Leader {
             _ = self.runtime.run_with_timeout(REVIEW_INTERVAL, self.controller.wait_for_trash_change()).await;
             self.controller.end_trash_shortages();
             // A leader whose state may be rolled back must delete nothing.
-            if self.controller.get_cluster_version().is_current()
-                && self.controller.check_verification().await.is_ok()
-            {
+            if self.controller.check_verification().await.is_ok() {
                 while self.retry_until_success("trash eviction", || self.evict_next_files(&cursors)).await {}
             }
         }

@@ -81,7 +81,7 @@ impl Leader {
         let _guard = self.server_versions.admission_lock.read().await;
         let (server, cluster_version) = (&request.server, self.controller.get_cluster_version());
         let version = self.server_versions.reports.lock().get(&server.incarnation).copied();
-        if version.unwrap_or(ClusterVersion::PREVIOUS) < cluster_version {
+        if version.unwrap_or(ClusterVersion::UNREPORTED) < cluster_version {
             return Err(
                 refuse_outdated_node(&format!("storage server {:?}", server.name), cluster_version).into()
             );
@@ -96,9 +96,7 @@ impl Leader {
         };
         let _guard = self.server_versions.admission_lock.read().await;
         let cluster_version = self.controller.get_cluster_version();
-        if cluster_version.is_current()
-            && self.query_replica_version(address).await.is_some_and(|version| version < cluster_version)
-        {
+        if self.query_replica_version(address).await.is_some_and(|version| version < cluster_version) {
             return Err(refuse_outdated_node(&format!("the replica at {address}"), cluster_version).into());
         }
         Ok(self.store.change_membership(change).await?)
@@ -108,7 +106,7 @@ impl Leader {
         let reply = self.transport.call(address, Lane::Control, GetReplicaVersion);
         match self.runtime.run_with_timeout(REPLICA_QUERY_TIMEOUT, reply).await.ok()? {
             Ok(version) => Some(version),
-            Err(CallError::Service(MetadataError::InvalidRequest(_))) => Some(ClusterVersion::PREVIOUS),
+            Err(CallError::Service(MetadataError::InvalidRequest(_))) => Some(ClusterVersion::UNREPORTED),
             Err(_) => None,
         }
     }

@@ -160,9 +160,9 @@ impl Command {
         boot_time: BootTime,
     ) -> Result<Vec<u8>, MetadataError> {
         static RELEASED_VARIANTS: LazyLock<ReleasedVariants> =
-            LazyLock::new(|| ReleasedVariants::parse_schema(include_str!("../../state.v4.schema")));
+            LazyLock::new(|| ReleasedVariants::parse_schema(include_str!("../../state.v5.schema")));
         RELEASED_VARIANTS.check_command(self, version)?;
-        Ok(if version.is_current() {
+        Ok(if version >= ClusterVersion(5) {
             encode_value(&(version, self, boot_time))
         } else {
             encode_value(&(version, self))
@@ -323,13 +323,13 @@ pub(crate) fn begin_term(
     Ok(new_key)
 }
 
-/// Raises the version of an existing cluster, whose earlier reads have set no access time.
+/// Raises the version of an existing cluster, whose reads have set no access time before version 5.
 pub(crate) fn finalize_upgrade(
     transaction: &mut dyn Transaction,
     version: ClusterVersion,
     now: Timestamp,
 ) -> Result<()> {
-    if version.is_current() && !get_cluster_version(transaction)?.is_current() {
+    if version >= ClusterVersion(5) && get_cluster_version(transaction)? < ClusterVersion(5) {
         tables::ACCESS_TRACKING_START.put_row(transaction, &(), &now);
     }
     Ok(raise_cluster_version(transaction, version)?)
@@ -562,7 +562,7 @@ impl StateMachine for MetadataStateMachine {
         }
         check_schema_version(tag)?;
         let version = ClusterVersion(tag);
-        let (command, boot_time) = if version.is_current() {
+        let (command, boot_time) = if version >= ClusterVersion(5) {
             decode_value(body).map(|(command, boot_time)| (command, Some(boot_time)))?
         } else {
             (decode_value(body)?, None)

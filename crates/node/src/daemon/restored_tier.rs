@@ -97,11 +97,6 @@ pub(super) async fn restore_tier(
         print_diagnostic("the restored cluster has no archive tier");
         return Ok(restore);
     };
-    if matches!(tier.location, TierLocation::S3WithKeyFile { .. })
-        && !restore.get_cluster_version()?.is_current()
-    {
-        bail!("temporary keys need a cluster whose upgrade was finalized; pass fixed ones with --tier-keys");
-    }
     block_in_place(|| restore.set_tier(tier.clone()))?;
     if options.is_tier_lost {
         return Ok(restore);

@@ -45,7 +45,7 @@ pub async fn send_node_reports(
         if let Err(error) = metadata.call(report, Some(REPORT_INTERVAL / 2)).await {
             tracing::debug!(%error, "cannot report the node's load");
         }
-        if let Some(server) = server.as_ref().filter(|server| server.get_cluster_version().is_current())
+        if let Some(server) = &server
             && let Err(error) = metadata.call(server.get_target_report(), Some(REPORT_INTERVAL / 2)).await
         {
             tracing::debug!(%error, "cannot report the state of the targets");

@@ -94,12 +94,19 @@ pub struct UpgradeStatus {
 
 impl UpgradeStatus {
     pub fn is_finalized(&self) -> bool {
-        self.committed_version >= self.leader_version
+        self.committed_version >= self.get_target_version()
+    }
+
+    /// Returns the version to which the upgrade leads. The leader may still have the previous one.
+    pub fn get_target_version(&self) -> ClusterVersion {
+        self.leader_version.max(ClusterVersion::CURRENT)
     }
 
     /// Returns the nodes that might not follow a finalization. Clients block none.
     pub fn list_blocking_nodes(&self) -> impl Iterator<Item = &NodeVersion> {
-        self.nodes.iter().filter(|node| !self.is_finalized() && node.version < Some(self.leader_version))
+        self.nodes
+            .iter()
+            .filter(|node| !self.is_finalized() && node.version < Some(self.get_target_version()))
     }
 }
 

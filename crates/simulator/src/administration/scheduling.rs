@@ -78,7 +78,7 @@ impl Administrator<'_> {
                 }
             }
             // The time that a limit adds to a call would count as a stall, so these add little.
-            LimitJob if cluster.is_finalized() => {
+            LimitJob => {
                 let subject = *cluster.get_random().choose_item(&[JobSubject::Job(1), JobSubject::User(0)]);
                 let weight = Some(*cluster.get_random().choose_item(&[0, 50, 200]));
                 for rates in [[Some(256 << 20), Some(2000)], [Some(0); 2]] {
@@ -86,7 +86,7 @@ impl Administrator<'_> {
                     cluster.sleep_randomly(1.0..3000.0).await;
                 }
             }
-            ChangeCopyCount | LimitJob => {}
+            ChangeCopyCount => {}
             VerifyFragments => self.verify_codewords(file.id).await?,
             VerifyCopies => {
                 let StripingReport::File { objects, .. } = self.client.get_striping(file.id).await? else {

@@ -54,11 +54,10 @@ pub(super) async fn create_file(cluster: &Cluster, client: &Client) -> Result<Sh
         };
         striping.components.insert(0, component);
     }
-    let has_copy_index = cluster.is_finalized();
     let name = format!("file-{:x}", random.draw_number(0..u64::MAX));
     let (handle, _) = cluster.create_protected_file(client, &name, striping, AccessMode::Read).await?;
     handle.close().await?;
-    Ok(Arc::new(Mutex::new(ModelFile { id: handle.get_id(), name, has_copy_index, ..ModelFile::default() })))
+    Ok(Arc::new(Mutex::new(ModelFile { id: handle.get_id(), name, ..ModelFile::default() })))
 }
 
 pub(super) async fn read_file(client: &Client, file: FileId) -> Result<Vec<u8>, Error> {

@@ -254,10 +254,7 @@ impl Scenario {
         loss: Loss,
     ) -> Result<(), Violation> {
         for mut model in self.files.iter().map(|file| file.lock().clone()) {
-            if model.is_unlinked
-                && model.has_copy_index
-                && outcomes.get(&model.id).copied().is_some_and(is_intact)
-            {
+            if model.is_unlinked && outcomes.get(&model.id).copied().is_some_and(is_intact) {
                 let record = FILES.get_row(&backup.state, &model.id).expect(READABLE_STATE);
                 let empty_record =
                     record.filter(|record| record.objects.is_empty() && record.backing.is_none());

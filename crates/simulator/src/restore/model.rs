@@ -17,8 +17,6 @@ pub(super) struct ModelFile {
     pub is_written: bool,
     /// Set before the unlink is sent.
     pub is_unlinked: bool,
-    /// It was created after the finalization, so its deletion waits for all of its stale archive copies.
-    pub has_copy_index: bool,
     /// A restore has listed it. The next ones may be unable to prove that it is current.
     pub was_doubtful: bool,
     /// It may have continued from an older content, or has changed since it was listed. A restore that lists it may

@@ -188,9 +188,6 @@ impl<'a> Pass<'a> {
 
     async fn verify_shared_codewords(&mut self, ShardIdentity { file, shard, .. }: ShardIdentity) {
         let (node, mut search) = (&self.target.node, SharedCodewordSearch::new(file));
-        if !node.get_cluster_version().is_current() {
-            return;
-        }
         loop {
             let request = ScrubSharedSlices { shard, listing: search.get_next_request() };
             let result = node.metadata.call(request, Some(VERIFICATION_TIMEOUT)).await;

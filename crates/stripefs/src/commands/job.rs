@@ -199,10 +199,6 @@ async fn fetch_limits(
 ) -> Result<Vec<(JobSubject, JobLimits)>> {
     selector.check_administrator()?;
     let administration = selector.connect_client().await?.get_administration();
-    ensure!(
-        retry_query(async || administration.fetch_cluster_version().await).await?.is_current(),
-        "job limits need `stripefs upgrade finalize`"
-    );
     if let Some((subject, &LimitArguments { weight, rate, calls, .. })) = change {
         let build_call = |id| SetJobLimits { id, subject, weight, rates: [rate, calls] };
         administration.call_with_id(build_call).await.context("cannot set the limits")?;

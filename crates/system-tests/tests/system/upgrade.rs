@@ -1,4 +1,4 @@
-//! The finalization of an upgrade. A node that reports no version stands for one of the previous release.
+//! The finalization of an upgrade.
 
 use stripefs_client::{Administration, WaitPolicy};
 use stripefs_layout::{ClusterVersion, Epoch, ServerId};
@@ -19,11 +19,14 @@ fn get_link(cluster: &Cluster) -> std::sync::Arc<dyn Transport> {
     cluster.create_link(Role::Server, METADATA_HOST)
 }
 
-async fn join_as_previous_release(
+async fn join_with_version(
     cluster: &Cluster,
+    version: ClusterVersion,
     incarnation: u64,
     previous_registration: Epoch,
 ) -> Result<Registration, CallError<MetadataError>> {
+    let report = ReportServerVersion { incarnation, version };
+    get_link(cluster).call(get_address(METADATA_HOST), Lane::Control, report).await?;
     let server = RegisterServer {
         name: "old".into(),
         incarnation,
@@ -65,12 +68,10 @@ async fn a_server_that_went_back_blocks_the_finalization_and_is_refused_after_it
     let (cluster, administration) = start_unfinalized().await;
     // After this, the leader answers at once, and one heartbeat keeps a server up.
     administration.call(GetUpgradeStatus).await.unwrap();
-    let report = ReportServerVersion { incarnation: 1, version: ClusterVersion::CURRENT };
-    get_link(&cluster).call(get_address(METADATA_HOST), Lane::Control, report).await.unwrap();
-    let upgraded = join_as_previous_release(&cluster, 1, Epoch(0)).await.unwrap();
+    let upgraded = join_with_version(&cluster, ClusterVersion::CURRENT, 1, Epoch(0)).await.unwrap();
     assert_eq!(list_blocking_names(&administration.call(GetUpgradeStatus).await.unwrap()), [""; 0]);
 
-    let downgraded = join_as_previous_release(&cluster, 2, upgraded.epoch).await.unwrap();
+    let downgraded = join_with_version(&cluster, ClusterVersion::PREVIOUS, 2, upgraded.epoch).await.unwrap();
     let status = administration.call(FinalizeUpgrade).await.unwrap();
     assert_eq!(list_blocking_names(&status), ["old"]);
     assert_eq!(status.list_blocking_nodes().next().unwrap().version, Some(ClusterVersion::PREVIOUS));
@@ -79,7 +80,7 @@ async fn a_server_that_went_back_blocks_the_finalization_and_is_refused_after_it
     let servers: Vec<ServerId> = vec![downgraded.server];
     administration.call(SetServerState { servers, state: ServerState::Removed }).await.unwrap();
     assert!(administration.call(FinalizeUpgrade).await.unwrap().is_finalized());
-    let error = join_as_previous_release(&cluster, 3, downgraded.epoch).await.unwrap_err();
+    let error = join_with_version(&cluster, ClusterVersion::PREVIOUS, 3, downgraded.epoch).await.unwrap_err();
     assert!(error.to_string().contains("install the release that the other servers run"), "{error}");
 }
 
@@ -97,7 +98,7 @@ async fn a_client_without_a_report_is_listed_as_outdated_and_blocks_nothing() {
     let status = administration.call(FinalizeUpgrade).await.unwrap();
     assert!(status.is_finalized());
     let versions: Vec<_> = status.clients.iter().map(|client| client.version).collect();
-    assert_eq!(versions, [Some(ClusterVersion::CURRENT), Some(ClusterVersion::PREVIOUS)]);
+    assert_eq!(versions, [Some(ClusterVersion::CURRENT), Some(ClusterVersion::UNREPORTED)]);
     old_file.write_at(0, create_data(1, 10)).await.unwrap();
     assert_eq!(read_runs(&old_file).await, [(1, 10)]);
 }

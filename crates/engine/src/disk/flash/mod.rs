@@ -288,9 +288,8 @@ impl Engine {
             *attempt_time = Instant::now() + RETRY_INTERVAL;
             return self.destage_label();
         }
-        // The previous release would ignore the marker. A clone that is refused must not replace the journal.
-        let may_attach = self.superblock.get_version().is_current()
-            && !self.is_reclamation_deferred.load(Ordering::Acquire);
+        // A clone that is refused must not replace the journal.
+        let may_attach = !self.is_reclamation_deferred.load(Ordering::Acquire);
         if may_attach && Instant::now() >= *attempt_time {
             self.attach_flash()?;
             *attempt_time = Instant::now() + RETRY_INTERVAL;

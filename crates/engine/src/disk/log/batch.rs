@@ -6,7 +6,6 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::ReplicaId;
 use stripefs_protocol::compute_checksum;
-use stripefs_protocol::history::{Entry, ExtentKind, Mutation};
 use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::object::ObjectIdentity;
 use stripefs_replication::Record;
@@ -63,21 +62,6 @@ impl<D> Operation<D> {
             Self::AdvanceCopies { end, allocated_bytes, padding_bytes } => {
                 Operation::AdvanceCopies { end, allocated_bytes, padding_bytes }
             }
-        }
-    }
-}
-
-impl<D> Operation<D> {
-    /// Format version 4 has none.
-    pub fn has_unfilled_extent(&self) -> bool {
-        let is_mark = |entry: &Entry<_>| matches!(entry.mutation, Mutation::MarkUnfilled { .. });
-        match self {
-            Self::Apply(Record::Append(entry)) => is_mark(entry),
-            Self::Apply(Record::Activate(activation)) => activation.entries.iter().any(is_mark),
-            Self::Apply(Record::Import { extents, .. }) => {
-                extents.iter().any(|extent| extent.get_precedence().0 == ExtentKind::Unfilled)
-            }
-            _ => false,
         }
     }
 }

@@ -161,12 +161,6 @@ impl LogWriter {
         engine: &Engine,
         operations: Operations<BlobData>,
     ) -> io::Result<WrittenBatch> {
-        // Another server may have learned of the finalization first.
-        if !engine.superblock.get_version().is_current()
-            && operations.iter().any(|(_, operation)| operation.has_unfilled_extent())
-        {
-            engine.superblock.raise_version(&*engine.directory)?;
-        }
         let mut contents = Vec::new();
         let mut extract_data = |data: BlobData| {
             let length = data.bytes.len() as u64;

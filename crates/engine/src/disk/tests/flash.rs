@@ -318,17 +318,13 @@ fn a_label_survives_on_flash_and_a_new_process_is_listed_on_the_disk_at_once() {
 }
 
 #[test]
-fn flash_is_used_only_after_the_finalization_and_the_registration() {
-    for is_finalized in [false, true] {
-        let disk = SimulatedDisk::from_image(DiskImage::default());
-        let store = recover_with_flash(&disk, &disk.connect_flash()).unwrap();
-        store.engine.is_reclamation_deferred.store(is_finalized, std::sync::atomic::Ordering::Release);
-        is_finalized.then(|| store.raise_format_version().unwrap());
-        store.engine.run_flash_tick(&mut Instant::now()).unwrap();
-        assert!(!has_marker(&disk));
-        store.raise_format_version().unwrap();
-        store.start_reclamation();
-        store.engine.run_flash_tick(&mut Instant::now()).unwrap();
-        assert!(has_marker(&disk));
-    }
+fn flash_is_used_only_after_the_registration() {
+    let disk = SimulatedDisk::from_image(DiskImage::default());
+    let store = recover_with_flash(&disk, &disk.connect_flash()).unwrap();
+    store.engine.is_reclamation_deferred.store(true, std::sync::atomic::Ordering::Release);
+    store.engine.run_flash_tick(&mut Instant::now()).unwrap();
+    assert!(!has_marker(&disk));
+    store.start_reclamation();
+    store.engine.run_flash_tick(&mut Instant::now()).unwrap();
+    assert!(has_marker(&disk));
 }

@@ -5,7 +5,6 @@ use stripefs_protocol::VersionSet;
 use stripefs_protocol::history::Extent;
 
 use super::*;
-use crate::disk::superblock::{PREVIOUS_FORMAT_VERSION, SUPERBLOCK_NAME, encode_superblock};
 
 fn import_extent(store: &dyn Store, extent: &Extent) {
     let record = Record::Import { extents: vec![extent.clone()], versions: VersionSet::default() };
@@ -45,17 +44,4 @@ fn an_unfilled_extent_counts_but_hides_no_earlier_or_later_extent() {
             .unwrap();
         assert_eq!(Vec::from_iter(copied.into_iter().map(|extent| extent.range)), [0..10, 30..50, 90..100]);
     }
-}
-
-#[test]
-fn the_first_unfilled_extent_raises_the_format_version() {
-    let directory = tempfile::tempdir().unwrap();
-    let open_store = || DiskStore::open(directory.path(), DiskOptions::default()).unwrap();
-    let superblock = encode_superblock(PREVIOUS_FORMAT_VERSION, open_store().get_identity().disk);
-    std::fs::write(directory.path().join(SUPERBLOCK_NAME), superblock).unwrap();
-    create_replica(&*open_store(), REPLICA);
-    import_extent(&*open_store(), &Extent { is_fill: false, ..create_mark() });
-    assert!(!open_store().get_format_version().is_current());
-    import_extent(&*open_store(), &create_mark());
-    assert!(open_store().get_format_version().is_current());
 }

@@ -28,7 +28,7 @@ pub(crate) struct TrashedOrphan {
     pub pool_bytes: Vec<(Option<String>, u64)>,
 }
 
-/// Records that `user` has removed the last name of `file`. Returns `None` before the finalization.
+/// Records that `user` has removed the last name of `file`. Returns `None` before version 5.
 pub(in crate::namespace) fn record_removal(
     transaction: &mut dyn Transaction,
     file: FileId,
@@ -36,7 +36,7 @@ pub(in crate::namespace) fn record_removal(
     user: &User,
     now: Timestamp,
 ) -> Result<Option<TrashRecord>> {
-    if !get_cluster_version(transaction)?.is_current() {
+    if get_cluster_version(transaction)? < stripefs_layout::ClusterVersion(5) {
         return Ok(None);
     }
     let record = TrashRecord {

@@ -265,11 +265,11 @@ impl SessionTable {
         }
     }
 
-    /// A client that renews its session without a report is of the previous release.
+    /// A client that renews its session without a report is older than the previous release.
     pub fn get_version(&self, id: SessionId) -> Option<ClusterVersion> {
         let session = self.sessions.get(&id)?;
         let reported = session.reported_version.filter(|(client, _)| *client == session.client);
-        reported.map(|(_, version)| version).or(session.has_renewed.then_some(ClusterVersion::PREVIOUS))
+        reported.map(|(_, version)| version).or(session.has_renewed.then_some(ClusterVersion::UNREPORTED))
     }
 
     /// Returns up to `limit` locks that match both filters.

@@ -185,8 +185,7 @@ impl Check<'_> {
 
     async fn check_targets(&self, targets: &[(&ServerStatus, TargetId)]) -> Result<()> {
         // The pass over all files would cost more than it saves for a few servers.
-        let shares_pass = self.arguments.servers.is_empty()
-            && self.administration.fetch_cluster_version().await?.is_current();
+        let shares_pass = self.arguments.servers.is_empty();
         let check_target = async |&(server, target): &(_, TargetId)| {
             let is_end = |next| shares_pass && matches!(next, CheckCursor::Fragments { .. });
             let has_fragments = self.check_pages((server, target), CheckCursor::START, is_end).await?;

@@ -151,10 +151,10 @@ impl Overview {
             administration.call(request)
         )?;
         let damaged_files = NamedFile::look_up_all(administration, status.data.damaged_files.clone()).await?;
-        let (target_reports, upgrade_step) = match administration.fetch_cluster_version().await?.is_current()
-        {
-            true => (administration.call(ListTargetReports).await?, None),
-            false => (Vec::new(), fetch_next_step(administration).await?),
+        let target_reports = administration.call(ListTargetReports).await?;
+        let upgrade_step = match administration.fetch_cluster_version().await?.is_current() {
+            true => None,
+            false => fetch_next_step(administration).await?,
         };
         Ok(Self {
             status,
@@ -359,10 +359,8 @@ mod tests {
                     flash: vec![Default::default()],
                 }],
             };
-            // Targets report only after the finalization.
-            match is_finalized {
-                true => overview.upgrade_step = None,
-                false => overview.target_reports.clear(),
+            if is_finalized {
+                overview.upgrade_step = None;
             }
             assert!(overview.format_text().lines().count() <= SCREEN_LINE_COUNT);
 

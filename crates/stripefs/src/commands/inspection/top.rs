@@ -103,9 +103,6 @@ struct SlowCalls {
 
 impl SlowCalls {
     async fn fetch_slowest(administration: &Administration) -> stripefs_client::Result<Self> {
-        if !administration.fetch_cluster_version().await?.is_current() {
-            return Ok(Self::default());
-        }
         let calls = administration.call(GetSlowCalls { limit: SLOW_CALL_COUNT }).await?;
         let sessions = calls.iter().map(|(session, _)| *session).collect();
         Ok(Self { calls, client_names: fetch_client_names(administration, sessions).await? })

@@ -2,13 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
 use stripefs_cli_common::connection::ClusterSelector;
-use stripefs_client::{Administration, Error};
+use stripefs_client::Administration;
 use stripefs_node::monitoring::health::{FAILURE_DOMAIN_SHARED, TOO_FEW_FAILURE_DOMAINS, list_health_checks};
 use stripefs_node::monitoring::servers::is_server_needed;
-use stripefs_protocol::metadata::{ClusterStatus, FindPendingWork, MetadataError, ServerState, ServerStatus};
+use stripefs_protocol::metadata::{ClusterStatus, FindPendingWork, ServerState, ServerStatus};
 use stripefs_terminal::output::{escape_text, print_diagnostic, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -86,12 +86,6 @@ impl WaitArguments {
 
     pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
-        if self.quiescent
-            && let Err(Error::Metadata(MetadataError::InvalidRequest(_))) =
-                administration.call(FindPendingWork).await
-        {
-            bail!("the leader's release lacks --quiescent; upgrade the metadata replicas");
-        }
         let start_time = Instant::now();
         let (mut settled_time, mut report_time) = (start_time + SETTLING_TIME, start_time + REPORT_INTERVAL);
         let mut damage_time = None;

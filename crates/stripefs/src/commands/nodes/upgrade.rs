@@ -6,10 +6,10 @@ use anyhow::{Result, bail};
 use clap::Subcommand;
 use serde_json::{Value, json};
 use stripefs_cli_common::connection::ClusterSelector;
-use stripefs_client::{Administration, Error};
+use stripefs_client::Administration;
 use stripefs_layout::ClusterVersion;
 use stripefs_protocol::metadata::{
-    ClientVersion, FinalizeUpgrade, GetUpgradeStatus, MetadataError, NodeVersion, UpgradeStatus,
+    ClientVersion, FinalizeUpgrade, GetUpgradeStatus, NodeVersion, UpgradeStatus,
 };
 use stripefs_terminal::output::{escape_text, format_table, print_json, print_line};
 
@@ -32,14 +32,6 @@ pub enum UpgradeCommand {
     Finalize,
 }
 
-/// Returns `None` if the metadata leader runs a release without these requests.
-fn detect_previous_leader(result: stripefs_client::Result<UpgradeStatus>) -> Result<Option<UpgradeStatus>> {
-    match result {
-        Err(Error::Metadata(MetadataError::InvalidRequest(_))) => Ok(None),
-        result => Ok(Some(result?)),
-    }
-}
-
 fn format_node(node: &NodeVersion) -> String {
     match &node.server_name {
         Some(name) => format!("storage server {}", escape_text(name)),
@@ -58,16 +50,11 @@ fn format_names(names: &[String]) -> String {
     }
 }
 
-/// Returns `None` if the upgrade is complete. `status` is `None` under a leader of the previous release.
-fn describe_next_step(status: Option<&UpgradeStatus>) -> Option<String> {
-    let Some(status) = status else {
-        return Some(format!(
-            "upgrade the metadata replicas: their leader has version {}, and knows no node's version",
-            ClusterVersion::PREVIOUS
-        ));
-    };
+/// Returns `None` if the upgrade is complete.
+fn describe_next_step(status: &UpgradeStatus) -> Option<String> {
+    let target_version = status.get_target_version();
     let mut steps = BTreeMap::<_, Vec<_>>::new();
-    for node in status.nodes.iter().filter(|node| node.version < Some(status.leader_version)) {
+    for node in status.nodes.iter().filter(|node| node.version < Some(target_version)) {
         let step = if node.version.is_some() { "upgrade" } else { "start with this release, or remove:" };
         steps.entry(step).or_default().push(format_node(node));
     }
@@ -75,7 +62,7 @@ fn describe_next_step(status: Option<&UpgradeStatus>) -> Option<String> {
         return Some("run `stripefs upgrade finalize`".into());
     }
     let is_outdated =
-        |client: &&ClientVersion| client.version.is_some_and(|version| version < status.leader_version);
+        |client: &&ClientVersion| client.version.is_some_and(|version| version < target_version);
     if steps.is_empty() {
         for client in status.clients.iter().filter(is_outdated) {
             let name = escape_text(format_client(&client.description));
@@ -87,48 +74,45 @@ fn describe_next_step(status: Option<&UpgradeStatus>) -> Option<String> {
 }
 
 pub async fn fetch_next_step(administration: &Administration) -> Result<Option<String>> {
-    Ok(describe_next_step(detect_previous_leader(administration.call(GetUpgradeStatus).await)?.as_ref()))
+    Ok(describe_next_step(&administration.call(GetUpgradeStatus).await?))
 }
 
-fn convert_status(status: Option<&UpgradeStatus>) -> Value {
+fn convert_status(status: &UpgradeStatus) -> Value {
     let convert_node = |node: &NodeVersion| {
         let kind = if node.server_name.is_some() { "storage" } else { "metadata" };
         json!({"kind": kind, "name": node.server_name, "address": node.address, "version": node.version})
     };
     let convert_client = |ClientVersion { session, description, version }: &ClientVersion| json!({"session": session, "host_name": description.host_name, "mount_point": description.mount_point, "pid": description.pid, "version": version});
     json!({
-        "cluster_version": status.map_or(ClusterVersion::PREVIOUS, |status| status.committed_version),
-        "leader_version": status.map_or(ClusterVersion::PREVIOUS, |status| status.leader_version),
-        "is_finalized": status.is_some_and(UpgradeStatus::is_finalized),
+        "cluster_version": status.committed_version,
+        "leader_version": status.leader_version,
+        "is_finalized": status.is_finalized(),
         "next_step": describe_next_step(status),
-        "nodes": status.iter().flat_map(|status| &status.nodes).map(convert_node).collect::<Vec<_>>(),
-        "blocking_nodes": status.iter().flat_map(|status| status.list_blocking_nodes()).map(convert_node).collect::<Vec<_>>(),
-        "clients": status.iter().flat_map(|status| &status.clients).map(convert_client).collect::<Vec<_>>(),
+        "nodes": status.nodes.iter().map(convert_node).collect::<Vec<_>>(),
+        "blocking_nodes": status.list_blocking_nodes().map(convert_node).collect::<Vec<_>>(),
+        "clients": status.clients.iter().map(convert_client).collect::<Vec<_>>(),
     })
 }
 
-fn print_status(status: Option<&UpgradeStatus>) -> Result<()> {
-    if let Some(status) = status {
-        let nodes = status.nodes.iter().map(|node| [format_node(node), format_version(node.version)]);
-        let clients = status.clients.iter().map(|client| {
-            let name =
-                format!("client {} {}", client.session, escape_text(format_client(&client.description)));
-            [name, format_version(client.version)]
-        });
-        print_line(format_table(["NODE", "VERSION"], nodes.chain(clients)))?;
-    }
-    let version = status.map_or(ClusterVersion::PREVIOUS, |status| status.committed_version);
-    let state = if status.is_some_and(UpgradeStatus::is_finalized) { "finalized" } else { "not finalized" };
+fn print_status(status: &UpgradeStatus) -> Result<()> {
+    let nodes = status.nodes.iter().map(|node| [format_node(node), format_version(node.version)]);
+    let clients = status.clients.iter().map(|client| {
+        let name = format!("client {} {}", client.session, escape_text(format_client(&client.description)));
+        [name, format_version(client.version)]
+    });
+    print_line(format_table(["NODE", "VERSION"], nodes.chain(clients)))?;
+    let version = status.committed_version;
+    let state = if status.is_finalized() { "finalized" } else { "not finalized" };
     print_line(format_args!("cluster version: {version} ({state})"))?;
     describe_next_step(status).map_or(Ok(()), |step| print_line(format_args!("next: {step}")))
 }
 
 async fn finalize_upgrade(administration: &Administration) -> Result<()> {
-    match detect_previous_leader(administration.call(FinalizeUpgrade).await)? {
-        Some(status) if status.is_finalized() => {
+    match administration.call(FinalizeUpgrade).await? {
+        status if status.is_finalized() => {
             print_line(format_args!("the cluster has version {}", status.committed_version))
         }
-        status => bail!("cannot finalize yet; {}", describe_next_step(status.as_ref()).unwrap_or_default()),
+        status => bail!("cannot finalize yet; {}", describe_next_step(&status).unwrap_or_default()),
     }
 }
 
@@ -136,7 +120,7 @@ impl UpgradeCommand {
     pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
         let Self::Status { json } = self else { return finalize_upgrade(&administration).await };
-        let status = detect_previous_leader(administration.call(GetUpgradeStatus).await)?;
-        if json { print_json(&convert_status(status.as_ref())) } else { print_status(status.as_ref()) }
+        let status = administration.call(GetUpgradeStatus).await?;
+        if json { print_json(&convert_status(&status)) } else { print_status(&status) }
     }
 }

@@ -217,13 +217,12 @@ async fn verify_shared_codewords(administration: &Administration, file: FileId) 
 
 async fn verify_file(client: &Client, location: &Location, file: FileId, is_json: bool) -> Result<()> {
     let administration = client.get_administration();
-    let can_search = administration.fetch_cluster_version().await?.is_current();
-    let depth = if can_search { VerificationDepth::ContentOnce } else { VerificationDepth::Content };
+    let depth = VerificationDepth::ContentOnce;
     for _ in 0..MAX_ATTEMPT_COUNT {
         let (copy_count, objects) = fetch_objects(client, file).await?;
         let results = stream::iter(&objects).map(|object| verify_object(client, file, object, depth));
         let mut results: Vec<_> = results.buffered(CONCURRENT_OBJECT_COUNT).try_collect().await?;
-        if can_search && results.iter().any(|result| result.coded_bytes > 0) {
+        if results.iter().any(|result| result.coded_bytes > 0) {
             results.push(verify_shared_codewords(&administration, file).await?);
         }
         let mut problems: Vec<_> =

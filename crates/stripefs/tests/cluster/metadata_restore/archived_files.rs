@@ -449,3 +449,8 @@ fn a_backup_and_copies_of_format_version_1_are_restored() {
 fn a_backup_of_cluster_version_4_is_restored() {
     restore_fixture("0.4.0");
 }
+
+#[test]
+fn a_backup_of_cluster_version_5_is_restored() {
+    restore_fixture("0.5.0");
+}

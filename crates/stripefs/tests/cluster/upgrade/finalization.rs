@@ -34,8 +34,8 @@ fn expect_refusal(cluster: &TestCluster, node: NodeName) -> String {
 fn absent_and_downgraded_nodes_are_refused_and_return_with_this_release() {
     let cluster = &start_previous_cluster(4, 1);
     let content = cluster.create_striped_file("file", "-c 3 -S 64K -o 0-2", MIB);
-    assert_contains(&cluster.run_failing_command("upgrade finalize"), "upgrade the metadata replicas");
-    assert_contains(&cluster.run_failing_command("wait --quiescent"), "upgrade the metadata replicas");
+    assert_contains(&cluster.run_failing_command("upgrade finalize"), "upgrade metadata replica");
+    assert_contains(&cluster.run_command("upgrade status"), "cluster version: 5 (not finalized)");
     let absent = NodeName::for_storage(3);
     let replicas = cluster.list_nodes(NodeKind::Metadata).unwrap();
     switch_nodes(
@@ -67,7 +67,7 @@ fn absent_and_downgraded_nodes_are_refused_and_return_with_this_release() {
     let leader = find_leader(cluster);
     let follower = replicas.into_iter().find(|&node| node != leader).unwrap();
     for node in [NodeName::for_storage(0), new_server, follower] {
-        assert_contains(&expect_refusal(cluster, node), "version 5");
+        assert_contains(&expect_refusal(cluster, node), "version 6");
         wait_until("the status names the remedy", || {
             cluster.run_command("upgrade status").contains("start with this release, or remove:")
         });
@@ -113,14 +113,19 @@ fn cli_of_either_release_works_with_a_mount_of_the_other() {
 }
 
 #[test]
-fn trash_is_empty_under_a_leader_of_the_previous_release() {
+fn trash_works_under_a_leader_of_the_previous_release() {
     let cluster = &start_previous_cluster(3, 1);
     switch_nodes(cluster, [NodeName::for_mount(0)], Release::Current);
-    fs::write(cluster.get_path(0, "file"), "data").unwrap();
-    fs::remove_file(cluster.get_path(0, "file")).unwrap();
     for directory in ["mnt/0", "stripefs:/"] {
-        let listing = cluster.run_command(&format!("trash list {directory}"));
-        assert!(!listing.contains("/file"), "{listing}");
+        let is_listed = || cluster.run_command(&format!("trash list {directory}")).contains("/file");
+        fs::write(cluster.get_path(0, "file"), "data").unwrap();
+        fs::remove_file(cluster.get_path(0, "file")).unwrap();
+        wait_until("the file is in the trash", is_listed);
+        cluster.run_command(&format!("undelete {directory}/file"));
+        assert_eq!(fs::read(cluster.get_path(0, "file")).unwrap(), b"data");
+        fs::remove_file(cluster.get_path(0, "file")).unwrap();
+        wait_until("the file is in the trash again", is_listed);
         cluster.run_command(&format!("trash empty {directory}"));
+        assert!(!is_listed());
     }
 }

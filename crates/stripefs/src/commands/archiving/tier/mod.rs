@@ -9,8 +9,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use location::TierArguments;
 use stripefs_cli_common::connection::ClusterSelector;
-use stripefs_protocol::archive::TierLocation;
-use stripefs_protocol::metadata::{ConfigureTier, MetadataError};
+use stripefs_protocol::metadata::ConfigureTier;
 use stripefs_terminal::output::{escape_text, print_line};
 
 #[derive(Subcommand)]
@@ -41,12 +40,6 @@ impl ConfigureArguments {
         let location = self.tier.build_location(self.reload_keys)?;
         let description = escape_text(location.to_string());
         let administration = selector.connect_administration().await?;
-        // A leader of the previous release could not even decode the request.
-        if matches!(location, TierLocation::S3WithKeyFile { .. })
-            && !administration.fetch_cluster_version().await?.is_current()
-        {
-            return Err(MetadataError::from_pending_finalization("a key file on the servers").into());
-        }
         administration.call(ConfigureTier { location, abandons_copies: self.abandon_copies }).await?;
         print_line(format_args!("the archive tier is {description}"))
     }
