@@ -4,14 +4,41 @@
 
 use std::io;
 use std::os::fd::RawFd;
+use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 /// Each call takes two threads, so a burst of calls would start hundreds that only compete for the CPUs.
 static CALL_PERMITS: Semaphore = Semaphore::const_new(32);
 /// A call that takes longer waits for a lock or a server, perhaps behind a queued call, so it gives up its permit.
 const PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
+const SPAWN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Starts a thread. It blocks while the machine has no process ID or memory for one, because the kernel's cache would
+/// stay stale without that thread's work.
+pub(crate) fn start_thread<T: Send + 'static>(
+    name: &str,
+    run: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<JoinHandle<Option<T>>> {
+    // A failed attempt drops its closure.
+    let run = Arc::new(Mutex::new(Some(run)));
+    loop {
+        let run = run.clone();
+        let run_once = move || {
+            let run = run.lock().take();
+            run.map(|run| run())
+        };
+        match std::thread::Builder::new().name(name.into()).spawn(run_once) {
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::ENOMEM)) => {
+                std::thread::sleep(SPAWN_RETRY_INTERVAL)
+            }
+            result => return result,
+        }
+    }
+}
 
 /// Gives the calling thread its own descriptor table, with only `descriptors`.
 pub(crate) fn retain_descriptors<const N: usize>(mut descriptors: [RawFd; N]) -> io::Result<()> {
@@ -39,8 +66,8 @@ pub(crate) async fn run_isolated<const N: usize, T: Send + 'static>(
     // A thread without the runtime's descriptors cannot wake a task.
     let mut task = tokio::task::spawn_blocking(move || {
         let run_call = move || retain_descriptors(descriptors).and_then(|()| call());
-        let thread = std::thread::Builder::new().name("fuse-own-call".into()).spawn(run_call)?;
-        thread.join().map_err(|_| io::Error::other("the call panicked"))?
+        let result = start_thread("fuse-own-call", run_call)?.join().ok().flatten();
+        result.ok_or_else(|| io::Error::other("the call panicked"))?
     });
     if let Ok(result) = tokio::time::timeout(PERMIT_TIMEOUT, &mut task).await {
         return result?;

@@ -8,6 +8,8 @@ use std::io;
 use std::os::fd::RawFd;
 use std::sync::mpsc::{Sender, channel, sync_channel};
 
+use crate::isolated_thread::{retain_descriptors, start_thread};
+
 type Notification = Box<dyn FnOnce() + Send>;
 
 thread_local! {
@@ -15,25 +17,9 @@ thread_local! {
     static PARTNER: RefCell<Option<Sender<Notification>>> = const { RefCell::new(None) };
 }
 
-/// Gives the calling thread its own descriptor table, with only `descriptors`.
-fn retain_descriptors(mut descriptors: [RawFd; 2]) -> io::Result<()> {
-    descriptors.sort_unstable();
-    let [low, high] = descriptors.map(RawFd::unsigned_abs);
-    for range in [high + 1..u32::MAX, low + 1..high, 0..low].into_iter().filter(|range| !range.is_empty()) {
-        // SAFETY: the descriptors stay open in all other threads, and this one uses none of them.
-        if unsafe {
-            libc::syscall(libc::SYS_close_range, range.start, range.end - 1, libc::CLOSE_RANGE_UNSHARE)
-        } != 0
-        {
-            return Err(io::Error::last_os_error());
-        }
-    }
-    Ok(())
-}
-
 fn start_partner(descriptors: [RawFd; 2]) -> io::Result<Sender<Notification>> {
     let (sender, notifications) = channel::<Notification>();
-    std::thread::Builder::new().name("fuse-notify".into()).spawn(move || {
+    start_thread("fuse-notify", move || {
         if retain_descriptors(descriptors).is_ok() {
             notifications.into_iter().for_each(|notify| notify());
         }

@@ -21,7 +21,7 @@ def has_zeros(descriptor, output):
     try:
         return 0 in os.pread(output, os.sendfile(output, descriptor, 0, MIB), 0)
     except OSError as error:
-        if error.errno != errno.EINVAL:
+        if error.errno != errno.EAGAIN:
             raise
         return False
 

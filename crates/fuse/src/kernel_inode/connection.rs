@@ -207,6 +207,11 @@ impl Connection {
     }
 }
 
+/// Returns whether a notification has failed because the kernel has no such inode, or the connection has ended.
+pub(super) fn is_inode_absent(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENODEV))
+}
+
 /// See [`is_own_thread`].
 fn open_own_name(directory: BorrowedFd, name: &str) -> io::Result<OwnedFd> {
     Ok(rustix::fs::openat(directory, name, rustix::fs::OFlags::NONBLOCK, rustix::fs::Mode::empty())?)

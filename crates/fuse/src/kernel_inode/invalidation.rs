@@ -11,9 +11,11 @@ use stripefs_protocol::timing::LOST_LEASE_TIMEOUT;
 use tokio::sync::Semaphore;
 
 use super::KernelInode;
+use super::connection::is_inode_absent;
 use super::last_page::REFRESH_POLL_INTERVAL;
 use super::pages::ListedRange;
 use super::state::{CacheState, INFLATED_SIZE, PARK_TIMEOUT};
+use super::updates::FAILURE_INTERVAL;
 
 /// A sweep continues after pages that stay locked for this long.
 pub(super) const LOCKED_PAGE_TIMEOUT: Duration = Duration::from_millis(50);
@@ -241,28 +243,46 @@ impl KernelInode {
         join_all(parts.into_iter().map(|part| self.invalidate_unparked_pages(part))).await;
     }
 
+    /// Omits the pages of each read that parks meanwhile, because that read fetches its data again.
+    ///
+    /// A notification that waits for such a page keeps its thread until the read ends. So none is sent for the page of a
+    /// read that has parked before, which bounds the threads however long that read lasts.
     async fn invalidate_unparked_pages(&self, range: Range<u64>) {
+        let mut omitted_ranges = Vec::new();
         loop {
-            let parts = subtract_ranges(range.clone(), self.pages.lock().parked_ranges.clone());
-            let is_blocking =
-                |parked: &Range<u64>| parts.iter().any(|part| !intersect_ranges(part, parked).is_empty());
-            let wait_for_parked_read =
-                self.wait_for_pages(|pages| pages.parked_ranges.iter().any(is_blocking));
+            omitted_ranges.extend(self.pages.lock().parked_ranges.iter().cloned());
+            let parts = subtract_ranges(range.clone(), omitted_ranges.clone());
+            let has_part =
+                |other: &Range<u64>| parts.iter().any(|part| !intersect_ranges(part, other).is_empty());
+            let invalidate_part = async |part: &Range<u64>| {
+                let overlaps = |delayed: &Range<u64>| !intersect_ranges(part, delayed).is_empty();
+                self.wait_for_pages(|pages| !pages.delayed_ranges.iter().any(overlaps)).await;
+                self.notify_invalidation(part.clone()).await
+            };
             tokio::select! {
                 biased;
-                _ = join_all(parts.iter().map(|part| self.notify_invalidation(part.clone()))) => return,
-                () = wait_for_parked_read => {}
+                () = self.wait_for_pages(|pages| pages.parked_ranges.iter().any(has_part)) => {}
+                _ = join_all(parts.iter().map(invalidate_part)) => return,
             }
         }
     }
 
+    /// Repeats a failed notification, so that no recall is acknowledged while the kernel keeps the pages.
     async fn notify_invalidation(&self, range: Range<u64>) {
-        let (connection, file) = (self.context.connection.clone(), self.file);
-        match self.context.connection.run_blocking(move || connection.invalidate_pages(file, &range)).await {
-            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
-                tracing::warn!(%file, "cannot drop the kernel's pages: {error}");
+        loop {
+            let (connection, file, range) = (self.context.connection.clone(), self.file, range.clone());
+            match self
+                .context
+                .connection
+                .run_blocking(move || connection.invalidate_pages(file, &range))
+                .await
+            {
+                Err(error) if !is_inode_absent(&error) => {
+                    tracing::warn!(%file, "cannot drop the kernel's pages: {error}");
+                    tokio::time::sleep(FAILURE_INTERVAL).await;
+                }
+                _ => return,
             }
-            _ => {}
         }
     }
 }

@@ -11,6 +11,7 @@ use super::last_page::LastPage;
 use super::page_copies::PageCopies;
 use super::page_recovery::PersistentPageState;
 use super::parking::check_short_read;
+use super::state::Release;
 use super::truncate_growth::TruncateGrowth;
 use super::write_backs::WriteBacks;
 use super::{KernelInode, Result};
@@ -31,6 +32,8 @@ pub(super) struct Pages {
     pub(super) locked_ranges: Vec<Range<u64>>,
     /// The reads that wait for the size. They fetch their data afterwards, so an invalidation omits their pages.
     pub(super) parked_ranges: Vec<Range<u64>>,
+    /// The reads that are parked or have been, until their reply.
+    pub(super) delayed_ranges: Vec<Range<u64>>,
     /// The unfinished parts of [`KernelInode::invalidate_unlocked_pages`].
     pub(super) swept_ranges: Vec<Range<u64>>,
     /// The kernel's size, while a step raises it.
@@ -56,6 +59,7 @@ impl Pages {
             has_unfinished_copy: false,
             locked_ranges: Vec::new(),
             parked_ranges: Vec::new(),
+            delayed_ranges: Vec::new(),
             swept_ranges: Vec::new(),
             growth_offset: None,
             has_stores_after_growth: false,
@@ -110,6 +114,17 @@ impl Drop for ListedRange<'_> {
         let ranges = (self.get_list)(&mut pages);
         if let Some(index) = ranges.iter().position(|range| *range == self.range) {
             ranges.swap_remove(index);
+        }
+    }
+}
+
+/// Keeps a read in [`Pages::delayed_ranges`].
+struct DelayedRead<'a>(Option<ListedRange<'a>>);
+
+impl Drop for DelayedRead<'_> {
+    fn drop(&mut self) {
+        if let Some(inode) = self.0.take().map(|range| range.inode) {
+            inode.state_change.notify_waiters();
         }
     }
 }
@@ -211,7 +226,8 @@ impl KernelInode {
         let (offset, length) = (range.start, (range.end - range.start) as usize);
         let lease = self.lease.get().ok_or(fuser::Errno::EBADF)?;
         self.wait_for_deferred_pages(range.clone()).await;
-        let (mut last_check, mut last_excess, mut cached_size, mut has_waited) = (None, None, None, false);
+        let (mut last_excess, mut release, mut has_waited) = (None, Release::CurrentSize, false);
+        let (mut delayed_read, mut park_time) = (DelayedRead(None), None);
         loop {
             self.wait_for_growth(&range).await;
             let level = self.pages.lock().get_lease_level();
@@ -249,18 +265,26 @@ impl KernelInode {
                 }
                 (state.may_be_too_large(), state.get_excess_count())
             });
-            let check = (excess_count, data.len() == length);
-            let is_truncated = data.len() < length && Some(end) < cached_size;
-            if !is_too_large || last_check.replace(check) == Some(check) && !is_truncated {
+            let is_short = data.len() < length;
+            if !is_too_large || release.covers_read(is_short.then_some(end), excess_count) {
                 // Linux 7.3 waits for the last page before it applies the extension, so this read cannot wait for that.
-                if data.len() < length
-                    && end < extension_end.min(self.state.lock().get_overtaken_extension_end())
-                {
+                if is_short && end < extension_end.min(self.state.lock().get_overtaken_extension_end()) {
                     check_short_read(caller, range, data.len()).await?;
                 }
                 return Ok((data, loss_count));
             }
-            cached_size = self.park_read(caller, range.clone(), data.len()).await?;
+            if release == Release::BlockedCaller {
+                if is_short {
+                    check_short_read(caller, range, data.len()).await?;
+                }
+                return Ok((data, loss_count));
+            }
+            delayed_read
+                .0
+                .get_or_insert_with(|| self.list_range(|pages| &mut pages.delayed_ranges, range.clone()));
+            release = self
+                .park_read(range.clone(), data.len(), *park_time.get_or_insert_with(Instant::now))
+                .await?;
         }
     }
 }

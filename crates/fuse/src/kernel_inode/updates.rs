@@ -22,7 +22,7 @@ use crate::task::start_task;
 
 /// The pause after a reply that the kernel has discarded, and while it has not yet created an inode.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
-const FAILURE_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const FAILURE_INTERVAL: Duration = Duration::from_millis(100);
 /// A call that has applied a size can wait for a page afterwards, so a later call reports the result in its place.
 const REFRESH_CALL_TIMEOUT: Duration = Duration::from_millis(5);
 const MAX_REFRESH_CALL_COUNT: usize = 4;
@@ -380,8 +380,12 @@ impl KernelInode {
 
     async fn wait_for_acknowledgement(&self, version: Version) {
         let is_done = |state: &CacheState| state.is_acknowledged(version) || !state.has_handles();
-        // The update is repeated after these errors, and the kernel lacks the change until it succeeds.
-        while matches!(self.wait_until(is_done).await, Err(Errno::EAGAIN | Errno::EIO)) {}
+        // The kernel lacks the change until a repetition of the update succeeds, which none can without the file.
+        while self
+            .wait_until(is_done)
+            .await
+            .is_err_and(|errno| !matches!(errno, Errno::EBADF | Errno::ESTALE))
+        {}
     }
 }
 

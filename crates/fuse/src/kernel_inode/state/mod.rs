@@ -27,6 +27,7 @@ use stripefs_handover::Record;
 use self::append_offsets::AppendOffsets;
 pub(crate) use self::append_offsets::AppendRecord;
 use self::page_reads::AnsweredSizeChange;
+pub(super) use self::page_reads::{Release, SizeMeasurement};
 pub(super) use self::steps::Step;
 use self::steps::Update;
 use self::writes::Write;

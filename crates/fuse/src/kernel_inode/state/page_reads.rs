@@ -3,7 +3,35 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use super::{CacheState, LOCK_TIMEOUT, ReplyKind};
+use super::{CacheState, LOCK_TIMEOUT, PARK_TIMEOUT, ReplyKind};
+
+/// Why a parked read continues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Release {
+    /// An update has ended.
+    CurrentSize,
+    /// No update has ended, but the kernel had `cached_size`, which the file had reached afterwards.
+    SizeWithinFile { cached_size: u64, excess_count: u64 },
+    /// A call that keeps the kernel's size too large may be waiting for the read's page.
+    BlockedCaller,
+}
+
+impl Release {
+    /// Returns whether a read may have its reply although the size may be too large. `end` is `None` unless it is short.
+    pub(crate) fn covers_read(self, end: Option<u64>, current_excess_count: u64) -> bool {
+        matches!(self, Self::SizeWithinFile { cached_size, excess_count }
+            if excess_count == current_excess_count && end.is_none_or(|end| cached_size <= end))
+    }
+}
+
+/// What a parked read has found, in the reverse order of the fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct SizeMeasurement {
+    pub(crate) file_size: u64,
+    /// The kernel's size, unless the mount cannot call itself.
+    pub(crate) cached_size: Option<u64>,
+    pub(crate) excess_count: u64,
+}
 
 /// A size change that has its reply. Its caller drops the changed pages, and waits for those that are locked.
 #[derive(Clone, Copy)]
@@ -74,26 +102,30 @@ impl CacheState {
         self.excess_count
     }
 
-    /// Returns whether a kernel that had `cached_size` shows no size that an acknowledged change has cut, now or
-    /// after the replies in flight. `file_size` is from a later query.
+    /// Returns whether a kernel that had `cached_size` shows no size past `file_size`, which is from a later query.
     pub(crate) fn stays_within_file(&self, cached_size: u64, file_size: u64) -> bool {
         !self.is_inflated
+            && cached_size <= file_size
             && match self.unapplied_reply.map(|reply| reply.kind) {
                 // No update waits for an earlier worker's reply either. Its caller may be waiting for this page.
-                None | Some(ReplyKind::Seek | ReplyKind::Unknown) => cached_size <= file_size,
-                Some(ReplyKind::Forced { .. }) => {
-                    self.find_forced_size().is_some_and(|size| cached_size <= file_size.max(size))
-                }
-                Some(ReplyKind::Extension) => !self.is_size_unknown && cached_size <= file_size,
+                None | Some(ReplyKind::Seek | ReplyKind::Unknown) => true,
+                Some(ReplyKind::Forced { size, .. }) => size <= file_size,
+                Some(ReplyKind::Extension) => !self.is_size_unknown,
             }
     }
 
-    /// Returns the size in an unapplied forced reply that includes every deferred change.
-    pub(crate) fn find_forced_size(&self) -> Option<u64> {
-        match self.unapplied_reply?.kind {
-            ReplyKind::Forced { size, version } if version >= self.deferred_version => Some(size),
-            _ => None,
+    /// Returns `None` if a read that has first parked at `park_time` must continue to wait.
+    pub(crate) fn find_release(
+        &self,
+        SizeMeasurement { file_size, cached_size, excess_count }: SizeMeasurement,
+        park_time: Instant,
+        now: Instant,
+    ) -> Option<Release> {
+        if let Some(cached_size) = cached_size.filter(|size| self.stays_within_file(*size, file_size)) {
+            return Some(Release::SizeWithinFile { cached_size, excess_count });
         }
+        (self.find_blocking_size_change()?.max(park_time) + PARK_TIMEOUT <= now)
+            .then_some(Release::BlockedCaller)
     }
 
     /// Precedes [`Self::record_forced_reply`].
