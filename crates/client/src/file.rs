@@ -480,9 +480,8 @@ impl File {
     pub async fn truncate_to_same_size(&self, size: u64) -> bool {
         self.trace_call("truncate_to_same_size", async {
             let Ok(handle) = self.get_writable_handle() else { return false };
-            let truncate = Box::pin(handle.file.truncate_to_same_size(size, handle.lock_epoch));
             // The change has no effect on the content, so the general path may repeat it after any error.
-            handle.run_change(truncate).await.unwrap_or(false)
+            Box::pin(handle.file.truncate_to_same_size(size, handle.lock_epoch)).await.unwrap_or(false)
         })
         .await
     }

@@ -18,6 +18,7 @@ use stripefs_rpc::Lane;
 use tokio::sync::SetOnce;
 
 use super::OpenFile;
+use super::size::Snapshot;
 use super::view::LayoutView;
 use crate::context::Context;
 use crate::slow_calls::Wait;
@@ -267,6 +268,38 @@ impl OpenFile {
                 deadline,
             );
         });
+    }
+
+    /// Returns once all holders know the size of `snapshot`, which another client may not have published yet.
+    ///
+    /// It bypasses the batches. Those can wait for a holder's dirty pages, which no kernel writes back during a truncate.
+    pub(super) async fn publish_observed_size(self: &Arc<Self>, snapshot: &Snapshot) {
+        let _wait = Wait::begin(DelayCause::Lease);
+        let (view, now) = (&snapshot.view, self.context.runtime.get_boot_time());
+        let leader_wait = self.start_leader_wait(None);
+        let subscribers = if view.frozen_objects.is_empty() {
+            let oldest =
+                snapshot.objects.iter().filter(|(object, _)| *object == view.objects[0].route.object);
+            oldest.flat_map(|(_, stat)| convert_subscriptions(&stat.subscriptions, now)).collect()
+        } else {
+            self.fetch_inherited_subscribers(now + PAGE_LEASE_DURATION).await.unwrap_or_default().1
+        };
+        let (mut deliveries, size) =
+            (Deliveries::new(), ReachedSize::new(Some(view.get_generation()), snapshot.size));
+        self.publications.lock().address_change(
+            &mut deliveries,
+            &subscribers,
+            (&[], size),
+            self.context.id,
+            now,
+        );
+        join_all(
+            deliveries.into_iter().map(|(coordinator, change)| self.deliver_change(coordinator, change)),
+        )
+        .await;
+        if let Some(end) = leader_wait {
+            end.wait().await;
+        }
     }
 
     /// Queues the recall of a write-back that may have been committed without a reply to this client.

@@ -6,6 +6,7 @@ use futures::{StreamExt, stream};
 use stripefs_layout::{ObjectId, Timestamp};
 use stripefs_protocol::metadata::{Attributes, FileTotals, ResetTimes};
 use stripefs_protocol::storage::{Operation, StatObject, StatResponse};
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::Lane;
 
 use super::mutate::{Mutation, Outcome};
@@ -163,12 +164,21 @@ impl OpenFile {
         }
         let snapshot = self.query_whole_records().await?;
         let view = &snapshot.view;
-        let object = view.objects.first().filter(|_| snapshot.size == size && is_possible(view));
-        let Some(object) = object.map(|object| object.route.object) else { return Ok(false) };
+        let target = view.objects.first().filter(|_| snapshot.size == size && is_possible(view));
+        let Some(route) = target.map(|target| &target.route).filter(|route| !route.is_read_only) else {
+            return Ok(false);
+        };
         // A size of 0 undoes no truncate that follows the snapshot.
-        let mutation =
-            Mutation { object, operation: Operation::Extend { size: 0 }, capability: None, lock_epoch };
-        Ok(matches!(self.apply_mutation(mutation).await?, Outcome::Applied { .. }))
+        let operation = Operation::Extend { size: 0 };
+        let mutation = Mutation { object: route.object, operation, capability: None, lock_epoch };
+        // The mutation waits for a second copy, which the general path does not need.
+        let outcome =
+            self.context.runtime.run_with_timeout(SILENCE_TIMEOUT, self.apply_mutation(mutation)).await;
+        if !matches!(outcome.ok().transpose()?, Some(Outcome::Applied { .. })) {
+            return Ok(false);
+        }
+        self.publish_observed_size(&snapshot).await;
+        Ok(true)
     }
 
     pub(crate) async fn poll_size_and_modification_time(self: &Arc<Self>) -> Result<(u64, Timestamp)> {
