@@ -48,7 +48,7 @@ impl From<CopyPriority> for Class {
             CopyPriority::Repair => Self::Repair,
             CopyPriority::Restore => Self::Restore,
             CopyPriority::Drain => Self::Drain,
-            CopyPriority::Rebalance => Self::Rebalance,
+            CopyPriority::Rebalance | CopyPriority::Verification => Self::Rebalance,
         }
     }
 }

@@ -414,6 +414,8 @@ pub enum CopyPriority {
     Restore,
     Drain,
     Rebalance,
+    /// Like `Rebalance`, but reads the device instead of the page cache. Needs cluster version 6.
+    Verification,
 }
 
 /// Makes `destination` copy the committed versions that it lacks from `sources`.
