@@ -13,7 +13,7 @@ mod shard;
 mod store;
 mod stored_content;
 
-pub use disk::{DiskOptions, DiskStore, FlashOptions, OpenError};
+pub use disk::{DiskOptions, DiskStore, FlashOptions, MountCheck, OpenError, needs_flash};
 pub use disk_costs::DiskCosts;
 pub use error::StoreError;
 #[cfg(any(test, feature = "testing"))]

@@ -28,8 +28,8 @@ use crate::overwrites::OverwriteLog;
 use crate::shard::{ShardState, build_replica_identity, get_key_range, locate_fragment_range};
 use crate::stored_content::{StoredContent, convert_record, wrap_bytes};
 use crate::{
-    Change, Completion, MappedRange, OverwrittenCodeword, ReadOutput, ReplicaInfo, ScrubMark, ShardChange,
-    ShardInfo, Store, StoreError, StoredFragment,
+    Change, Completion, MappedRange, OverwrittenCodeword, ReadOutput, ReadSource, ReplicaInfo, ScrubMark,
+    ShardChange, ShardInfo, Store, StoreError, StoredFragment,
 };
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
@@ -201,6 +201,7 @@ struct MemoryState {
     health: DiskHealth,
     has_read_errors: bool,
     is_unreadable: bool,
+    caches_corrupt_data: bool,
     /// What a crash leaves. It lacks the unlogged commits of `visible`.
     durable: Replicas,
     visible: Replicas,
@@ -219,6 +220,7 @@ impl MemoryState {
 
     fn append_data(
         &self,
+        source: ReadSource,
         run: &Run<StoredBytes>,
         data: &StoredBytes,
         buffer: &mut Vec<u8>,
@@ -226,7 +228,8 @@ impl MemoryState {
         if self.is_unreadable {
             return Err(io::Error::other("injected read error").into());
         }
-        if data.is_corrupt || self.has_read_errors {
+        let is_cached = self.caches_corrupt_data && source == ReadSource::Cache;
+        if (data.is_corrupt && !is_cached) || self.has_read_errors {
             return Err(StoreError::Corrupt { range: run.range.clone(), sequence: run.sequence });
         }
         let (start, end) = (run.range.start - run.origin, run.range.end - run.origin);
@@ -264,6 +267,7 @@ impl MemoryStore {
             health: DiskHealth::Healthy,
             has_read_errors: false,
             is_unreadable: false,
+            caches_corrupt_data: false,
             durable: replicas.clone(),
             visible: Replicas(replicas.0, OverwriteLog::default()),
             unlogged_commits: Vec::new(),
@@ -367,6 +371,11 @@ impl MemoryStore {
         self.0.lock().is_unreadable = is_unreadable;
     }
 
+    /// While set, only reads from [`ReadSource::Device`] notice what [`Self::corrupt_range`] has corrupted.
+    pub fn set_corrupt_data_cached(&self, is_cached: bool) {
+        self.0.lock().caches_corrupt_data = is_cached;
+    }
+
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.0.lock().capacity_bytes = capacity_bytes;
     }
@@ -404,7 +413,7 @@ impl Store for MemoryStore {
     fn load_replica(&self, replica: ReplicaId) -> Result<ReplicaState, StoreError> {
         let state = self.0.lock();
         load_tail(state.get_replica(replica)?.state.clone(), |run, data, buffer| {
-            state.append_data(run, data, buffer)
+            state.append_data(ReadSource::Cache, run, data, buffer)
         })
     }
 
@@ -438,7 +447,7 @@ impl Store for MemoryStore {
             ReadState::new(&replica.state, &replica.damaged_versions),
             &runs,
             copies,
-            |run, data, buffer| state.append_data(run, data, buffer),
+            |run, data, buffer| state.append_data(ReadSource::Cache, run, data, buffer),
         )
     }
 
@@ -449,10 +458,21 @@ impl Store for MemoryStore {
         range: Range<u64>,
         max_bytes: u64,
     ) -> Result<(Vec<Extent>, u64), StoreError> {
+        self.read_extents_from(ReadSource::Cache, replica, versions, range, max_bytes)
+    }
+
+    fn read_extents_from(
+        &self,
+        source: ReadSource,
+        replica: ReplicaId,
+        versions: &VersionSet,
+        range: Range<u64>,
+        max_bytes: u64,
+    ) -> Result<(Vec<Extent>, u64), StoreError> {
         let state = self.0.lock();
         let runs = state.get_replica(replica)?.extents.iterate_runs(range.clone()).map(Ok);
         collect_extents(versions, range.end, max_bytes, runs, |run, data, buffer| {
-            state.append_data(run, data, buffer)
+            state.append_data(source, run, data, buffer)
         })
     }
 
@@ -487,12 +507,22 @@ impl Store for MemoryStore {
         key: FragmentKey,
         range: Range<u32>,
     ) -> Result<Payload, StoreError> {
+        self.read_fragment_from(ReadSource::Cache, replica, key, range)
+    }
+
+    fn read_fragment_from(
+        &self,
+        source: ReadSource,
+        replica: ReplicaId,
+        key: FragmentKey,
+        range: Range<u32>,
+    ) -> Result<Payload, StoreError> {
         let state = self.0.lock();
         let (replica, shard) = state.get_shard(replica)?;
         let offsets =
             locate_fragment_range(shard.fragments.get(&key).ok_or(StoreError::MissingFragment)?, &range);
         let runs: Vec<_> = replica.extents.iterate_runs(offsets.clone()).collect();
-        assemble_payload(offsets, &runs, |run, data, buffer| state.append_data(run, data, buffer))
+        assemble_payload(offsets, &runs, |run, data, buffer| state.append_data(source, run, data, buffer))
     }
 
     fn list_fragments(

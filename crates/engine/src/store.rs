@@ -12,7 +12,7 @@ use stripefs_protocol::history::{CommittedPrefix, Extent, ObjectAttributes};
 use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::object::ObjectIdentity;
-use stripefs_protocol::storage::StoredReplica;
+use stripefs_protocol::storage::{CopyPriority, StoredReplica};
 use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::{Record, ReplicaState};
 
@@ -108,6 +108,20 @@ impl DamagedRanges {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadSource {
+    /// The page cache may answer.
+    Cache,
+    /// For verification, since a cached page says nothing about its sector.
+    Device,
+}
+
+impl From<CopyPriority> for ReadSource {
+    fn from(priority: CopyPriority) -> Self {
+        if priority == CopyPriority::Verification { Self::Device } else { Self::Cache }
+    }
+}
+
 /// The replicas on one target. Methods that can read the disk say so; the others return at once.
 pub trait Store: Send + Sync + 'static {
     /// Queues `change`. A replica's changes become durable, then visible, then complete, in the order of
@@ -150,6 +164,18 @@ pub trait Store: Send + Sync + 'static {
         max_bytes: u64,
     ) -> Result<(Vec<Extent>, u64), StoreError>;
 
+    /// Like [`Self::read_extents`], which reads from [`ReadSource::Cache`].
+    fn read_extents_from(
+        &self,
+        _source: ReadSource,
+        replica: ReplicaId,
+        versions: &VersionSet,
+        range: Range<u64>,
+        max_bytes: u64,
+    ) -> Result<(Vec<Extent>, u64), StoreError> {
+        self.read_extents(replica, versions, range, max_bytes)
+    }
+
     /// Returns the first `limit` runs within `range`, and the offset up to which the list is complete.
     /// An unfilled extent has both `is_tombstone` and `is_fill`. Reads the disk.
     fn list_runs(
@@ -186,6 +212,17 @@ pub trait Store: Send + Sync + 'static {
         key: FragmentKey,
         range: Range<u32>,
     ) -> Result<Payload, StoreError>;
+
+    /// Like [`Self::read_fragment`], which reads from [`ReadSource::Cache`].
+    fn read_fragment_from(
+        &self,
+        _source: ReadSource,
+        replica: ReplicaId,
+        key: FragmentKey,
+        range: Range<u32>,
+    ) -> Result<Payload, StoreError> {
+        self.read_fragment(replica, key, range)
+    }
 
     /// Returns the first `limit` fragments with a key above `after`, of `object` or of all objects. Reads the disk.
     fn list_fragments(

@@ -25,7 +25,7 @@ pub struct DiskRecord {
     version: u32,
     /// This machine was one of a new cluster's replicas, so an empty metadata directory is a replacement.
     pub has_formatted_metadata: bool,
-    /// The mount point of the file system of each target and metadata directory.
+    /// The mount point of the file system of each target, flash and metadata directory.
     mount_points: BTreeMap<PathBuf, PathBuf>,
 }
 
@@ -97,6 +97,18 @@ pub fn record_directories<'a>(configuration_directory: &Path, directories: impl 
         let error = format!("{error:#}");
         tracing::warn!(error, "cannot record the mount points, so an unmounted disk will not be detected");
     }
+}
+
+/// Fails if the device on which `flash_directory` was last seen is not mounted, and otherwise records its device.
+pub fn check_flash_mount(configuration_directory: &Path, flash_directory: &Path) -> io::Result<()> {
+    let record = DiskRecord::load(configuration_directory).map_err(io::Error::other)?;
+    record.check_mounted(flash_directory).map_err(|error| {
+        io::Error::other(format!(
+            "cannot use {flash_directory:?}: {error}; mount it, or accept another with `join server --flash-directory`"
+        ))
+    })?;
+    record_directories(configuration_directory, [flash_directory].into_iter());
+    Ok(())
 }
 
 #[cfg(test)]

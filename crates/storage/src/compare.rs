@@ -14,7 +14,7 @@ use stripefs_protocol::history::{Data, Extent};
 
 use stripefs_protocol::metadata::{Comparison, Discrepancy};
 use stripefs_protocol::object::ReplicaLocation;
-use stripefs_protocol::storage::{CompareReplicas, CopyPriority, Fetch, FetchResponse, StorageError};
+use stripefs_protocol::storage::{CompareReplicas, Fetch, FetchResponse, StorageError};
 
 use crate::copy::{fetch_extents, serve_fetch};
 use crate::target::Target;
@@ -37,7 +37,7 @@ pub(crate) async fn compare_replicas(
             range: start..u64::MAX,
             committed,
             subscriber: None,
-            priority: CopyPriority::Rebalance,
+            priority: target.node.get_verification_priority(),
             max_bytes: CHUNK_BYTES,
         };
         let local = serve_fetch(target.clone(), build_fetch(call.local, Default::default())).await?;

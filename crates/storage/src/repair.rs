@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use stripefs_engine::StoreError;
+use stripefs_engine::{ReadSource, StoreError};
 use stripefs_layout::{MIB, ReplicaId, Sequence, subtract_ranges};
 use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::{CommittedPrefix, Extent};
@@ -76,9 +76,9 @@ async fn has_corrupt_bytes(
     ranges: Vec<Range<u64>>,
 ) -> Result<bool, StorageError> {
     let result = target.read_store(move |store| {
-        ranges
-            .into_iter()
-            .try_for_each(|range| store.read_extents(replica, &versions, range, u64::MAX).map(drop))
+        ranges.into_iter().try_for_each(|range| {
+            store.read_extents_from(ReadSource::Device, replica, &versions, range, u64::MAX).map(drop)
+        })
     });
     match result.await {
         Ok(()) => Ok(false),

@@ -2,6 +2,7 @@
 
 use stripefs_layout::ClusterVersion;
 use stripefs_protocol::metadata::{CommittedVersion, ReportServerVersion};
+use stripefs_protocol::storage::CopyPriority;
 use stripefs_protocol::timing::{SERVER_VERSION_REPORT_INTERVAL, SILENCE_TIMEOUT};
 use stripefs_rpc::MetadataClient;
 use tokio::sync::SetOnce;
@@ -38,6 +39,14 @@ impl Node {
     /// The gate for sending. [`stripefs_engine::Store::get_format_version`] is the one for storing.
     pub fn get_cluster_version(&self) -> ClusterVersion {
         self.version_link.finalization.get().map_or(ClusterVersion::PREVIOUS, |()| ClusterVersion::CURRENT)
+    }
+
+    pub fn get_verification_priority(&self) -> CopyPriority {
+        if self.get_cluster_version().is_current() {
+            CopyPriority::Verification
+        } else {
+            CopyPriority::Rebalance
+        }
     }
 
     pub async fn report_until_finalized(&self) {

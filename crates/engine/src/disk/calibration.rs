@@ -4,6 +4,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use super::Engine;
@@ -76,6 +77,7 @@ impl Engine {
             tracing::info!(disk = self.disk, ?costs, "measured a disk with slow flushes");
         }
         *self.disk_costs.lock() = costs;
+        self.flash.is_disk_fast.store(costs == DiskCosts::default(), Ordering::Relaxed);
         Ok(true)
     }
 }

@@ -22,7 +22,7 @@ use super::label::LabelFile;
 use super::log::batch::WATERMARK_NAME;
 use super::log::pipeline::Pipeline;
 use super::log::read_history::ReadHistory;
-use super::log::recovery::{remove_unused_segments, replay_log};
+use super::log::recovery::{remove_unreadable_watermark, remove_unused_segments, replay_log};
 use super::log::segment_file::BufferPool;
 use super::log::segments::SegmentPool;
 use super::log::writer::LogWriter;
@@ -146,6 +146,7 @@ impl Engine {
         let superblock = Superblock::load_or_format(&*directory)?;
         let index = Index::open_in_directory(&*directory)?;
         let checkpoint = index.get_snapshot().checkpoint;
+        remove_unreadable_watermark(&*directory)?;
         recover_from_flash(flash.as_ref(), &*directory, superblock.disk, &checkpoint)?;
         let capacity_bytes =
             options.capacity_bytes.unwrap_or(u64::MAX).min(directory.get_usage()?.total_bytes);

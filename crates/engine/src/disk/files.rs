@@ -6,7 +6,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, StatxFlags};
@@ -86,11 +86,16 @@ pub(super) trait Directory: Send + Sync {
     fn get_usage(&self) -> io::Result<FileSystemUsage>;
     /// Returns whether the kernel takes the device for a hard disk, as it also does many virtual ones.
     fn is_rotational(&self) -> bool;
+    /// Fails if the path with which the directory was opened no longer leads to it.
+    fn check_path(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Holds an exclusive lock on the directory until it is dropped.
 pub(super) struct SystemDirectory {
     file: fs::File,
+    path: PathBuf,
     direct_reader: DirectReader,
     /// The targets that get equal shares of the file system.
     pub target_count: u64,
@@ -115,7 +120,12 @@ impl SystemDirectory {
         let directory = fs::File::open(path)?;
         flush_ancestors(&path.canonicalize()?, directory.metadata()?.dev())?;
         match directory.try_lock() {
-            Ok(()) => Ok(Self { file: directory, direct_reader: DirectReader::default(), target_count: 1 }),
+            Ok(()) => Ok(Self {
+                file: directory,
+                path: path.into(),
+                direct_reader: DirectReader::default(),
+                target_count: 1,
+            }),
             Err(TryLockError::WouldBlock) => Err(OpenError::Locked),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
@@ -183,6 +193,16 @@ impl Directory for SystemDirectory {
         ["queue", "../queue"].iter().any(|queue| {
             fs::read(format!("{path}/{queue}/rotational")).is_ok_and(|value| value.starts_with(b"1"))
         })
+    }
+
+    fn check_path(&self) -> io::Result<()> {
+        let get_identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        if ignore_missing(fs::metadata(&self.path))?.map(get_identity)
+            == Some(get_identity(self.file.metadata()?))
+        {
+            return Ok(());
+        }
+        Err(io::Error::other(format!("{:?} was moved, unmounted or covered by a mount", self.path)))
     }
 
     fn get_usage(&self) -> io::Result<FileSystemUsage> {

@@ -16,7 +16,7 @@ use super::scheduler::ReadMode;
 use crate::assembly::assemble_payload;
 use crate::extent_map::Run;
 use crate::shard::{get_key_range, locate_fragment_range};
-use crate::{PendingRead, StoreError, StoredFragment};
+use crate::{PendingRead, ReadSource, StoreError, StoredFragment};
 
 /// A listing copies at most this many keys of each layer under the shard's lock at a time.
 const WINDOW_KEY_COUNT: usize = 256;
@@ -44,6 +44,7 @@ impl Engine {
     /// See [`crate::Store::read_fragment`].
     pub fn read_fragment(
         &self,
+        source: ReadSource,
         id: ReplicaId,
         key: FragmentKey,
         range: Range<u32>,
@@ -52,7 +53,10 @@ impl Engine {
         self.seek_count.fetch_add(1, Ordering::Relaxed);
         let _pin = self.read_epoch.pin_segments();
         let (offsets, runs) = self.find_fragment_runs(id, key, range)?;
-        let mut reader = RunReader::for_runs(self, &runs);
+        let mut reader = match source {
+            ReadSource::Cache => RunReader::for_runs(self, &runs),
+            ReadSource::Device => RunReader::for_verification(self),
+        };
         assemble_payload(offsets, &runs, |run, blob, buffer| reader.append_run(run, blob, buffer))
     }
 

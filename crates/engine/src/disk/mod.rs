@@ -42,7 +42,8 @@ use stripefs_replication::ReplicaState;
 
 use self::engine::Engine;
 use self::files::SystemDirectory;
-pub use self::flash::FlashOptions;
+use self::flash::FlashDevice;
+pub use self::flash::{FlashOptions, MountCheck, needs_flash};
 use self::log::batch::Operation;
 use self::log::blob::{BlobData, BlobReader};
 use self::log::pipeline::QueuedOperation;
@@ -56,7 +57,7 @@ use crate::assembly::{
 use crate::stored_content::convert_record;
 use crate::{
     Change, Completion, DamagedRanges, DiskCosts, MappedRange, OverwrittenCodeword, PendingRead, ReadOutput,
-    ReplicaInfo, ScrubMark, ShardInfo, Store, StoreError, StoredFragment,
+    ReadSource, ReplicaInfo, ScrubMark, ShardInfo, Store, StoreError, StoredFragment,
 };
 
 /// Releases without this file ignore it, so it needs no format version.
@@ -137,14 +138,14 @@ impl DiskStore {
         directory: &Path,
         options: DiskOptions,
         target_count: u64,
-        flash: Option<FlashOptions>,
+        flash: Option<(FlashOptions, MountCheck)>,
     ) -> Result<Arc<Self>, OpenError> {
         let mut directory = SystemDirectory::lock_path(directory)?;
         directory.target_count = target_count.max(1);
         let mut store = Self::start_log(Engine::recover_with_flash(
             Arc::new(directory),
             &options,
-            flash.map(Into::into),
+            flash.map(|(options, check_mount)| FlashDevice::new(options, check_mount)),
         )?)?;
         store.engine.is_reclamation_deferred.store(true, Ordering::Release);
         store.start_maintenance()?;
@@ -325,9 +326,23 @@ impl Store for DiskStore {
         range: Range<u64>,
         max_bytes: u64,
     ) -> Result<(Vec<Extent>, u64), StoreError> {
+        self.read_extents_from(ReadSource::Cache, replica, versions, range, max_bytes)
+    }
+
+    fn read_extents_from(
+        &self,
+        source: ReadSource,
+        replica: ReplicaId,
+        versions: &VersionSet,
+        range: Range<u64>,
+        max_bytes: u64,
+    ) -> Result<(Vec<Extent>, u64), StoreError> {
         let _pin = self.engine.read_epoch.pin_segments();
         let runs = self.engine.scan_runs(replica, range.clone());
-        let mut reader = RunReader::for_scan(&self.engine);
+        let mut reader = match source {
+            ReadSource::Cache => RunReader::for_scan(&self.engine),
+            ReadSource::Device => RunReader::for_verification(&self.engine),
+        };
         collect_extents(versions, range.end, max_bytes, runs, |run, blob, buffer| {
             reader.append_run(run, blob, buffer)
         })
@@ -363,7 +378,17 @@ impl Store for DiskStore {
         key: FragmentKey,
         range: Range<u32>,
     ) -> Result<Payload, StoreError> {
-        self.engine.read_fragment(replica, key, range)
+        self.read_fragment_from(ReadSource::Cache, replica, key, range)
+    }
+
+    fn read_fragment_from(
+        &self,
+        source: ReadSource,
+        replica: ReplicaId,
+        key: FragmentKey,
+        range: Range<u32>,
+    ) -> Result<Payload, StoreError> {
+        self.engine.read_fragment(source, replica, key, range)
     }
 
     fn list_fragments(

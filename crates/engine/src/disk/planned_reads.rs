@@ -98,6 +98,13 @@ impl<'a> RunReader<'a> {
         Self::new(engine, engine.scheduler.get_read_mode() != ReadMode::Immediate)
     }
 
+    /// Bypasses the scheduler too, because that loads its ranges into the page cache.
+    pub fn for_verification(engine: &'a Engine) -> Self {
+        let mut reader = Self::new(engine, false);
+        reader.blobs.0.bypasses_cache = true;
+        reader
+    }
+
     fn new(engine: &'a Engine, plans_each_run: bool) -> Self {
         Self {
             engine,

@@ -21,13 +21,16 @@ pub(super) fn create_file(directory: &dyn Directory, name: &str) -> io::Result<A
     Ok(file)
 }
 
+/// Returns the encoded value of the slot `index`, if that is intact.
+fn read_slot(file: &dyn File, index: usize) -> Option<Vec<u8>> {
+    let slot = file.read_bytes((index * SLOT_BYTES) as u64, SLOT_BYTES).ok()?;
+    let (checksum, body) = slot.split_first_chunk::<CHECKSUM_BYTES>()?;
+    (compute_checksum(body) == u32::from_le_bytes(*checksum)).then(|| body.to_vec())
+}
+
 /// Returns `None` if no slot is intact.
 pub(super) fn read_value<T: DeserializeOwned>(file: &dyn File) -> Option<T> {
-    (0..SLOT_COUNT).find_map(|index| {
-        let slot = file.read_bytes((index * SLOT_BYTES) as u64, SLOT_BYTES).ok()?;
-        let (checksum, body) = slot.split_first_chunk::<CHECKSUM_BYTES>()?;
-        postcard::from_bytes(body).ok().filter(|_| compute_checksum(body) == u32::from_le_bytes(*checksum))
-    })
+    (0..SLOT_COUNT).find_map(|index| postcard::from_bytes(&read_slot(file, index)?).ok())
 }
 
 /// The caller orders the writes of a file.
@@ -44,7 +47,8 @@ pub(super) fn write_value(file: &dyn File, value: &impl Serialize) -> io::Result
         file.write_bytes(0, &slot.repeat(SLOT_COUNT))?;
         return file.flush_data();
     }
-    for index in 0..SLOT_COUNT {
+    // The slot that `read_value` uses is overwritten last, since the other may be torn.
+    for index in if read_slot(file, 0).is_some() { [1, 0] } else { [0, 1] } {
         file.write_bytes((index * SLOT_BYTES) as u64, &slot)?;
         file.flush_data()?;
     }

@@ -8,8 +8,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
-use stripefs_engine::{DiskOptions, DiskStore, FlashOptions, OpenError, Store};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use stripefs_engine::{DiskOptions, DiskStore, FlashOptions, MountCheck, OpenError, Store, needs_flash};
 use stripefs_protocol::Frame;
 use stripefs_protocol::metadata::ListRevokedNames;
 use stripefs_protocol::storage::StorageError;
@@ -27,7 +27,7 @@ use super::{
     restrict_new_files, run_node,
 };
 use crate::configuration::Configuration;
-use crate::disk_record::{DiskRecord, record_directories};
+use crate::disk_record::{DiskRecord, check_flash_mount, record_directories};
 use crate::kind::NodeKind;
 use crate::monitoring::node_metrics::add_storage_metrics;
 use crate::monitoring::send_node_reports;
@@ -42,7 +42,7 @@ const DETACH_TIMEOUT: Duration = Duration::from_secs(6);
 fn open_targets(
     directories: Vec<PathBuf>,
     options: DiskOptions,
-    flash: Option<FlashOptions>,
+    flash: Option<(FlashOptions, MountCheck)>,
     pending: &mut PendingTargets,
 ) -> Result<Vec<(PathBuf, Arc<DiskStore>)>> {
     let results = pending.run_step(directories.clone(), move |directory| {
@@ -68,6 +68,12 @@ fn open_targets(
         }
     }
     Ok(stores)
+}
+
+fn describe_flash(configuration: &Configuration) -> Option<(FlashOptions, MountCheck)> {
+    let options = configuration.get_flash_options()?;
+    let (directory, flash_directory) = (configuration.get_directory().to_owned(), options.directory.clone());
+    Some((options, Arc::new(move || check_flash_mount(&directory, &flash_directory))))
 }
 
 /// Returns the targets whose disk is mounted, and the others with their cause, unless all are unmounted. A
@@ -115,7 +121,7 @@ fn list_disk_ids(targets: &[(PathBuf, Arc<DiskStore>)]) -> Vec<u128> {
     targets.iter().map(|(_, disk)| disk.get_identity().disk).collect()
 }
 
-/// Lets the counter of a registered target rise, and records it from now on.
+/// Records the counter of a registered target from now on.
 fn activate_target(disk: &DiskStore, directory: &Path) {
     let incarnation = disk.get_label().incarnations.last().copied().unwrap_or_default();
     match CounterRecord::create(disk.get_identity(), incarnation, directory) {
@@ -124,18 +130,29 @@ fn activate_target(disk: &DiskStore, directory: &Path) {
             tracing::warn!(?directory, %error, "cannot record the counter, so a restart counts as a reboot")
         }
     }
-    disk.start_reclamation();
 }
 
-/// Lets the targets start again without their flash directory.
-async fn detach_flash(runtime: &Runtime, targets: &[(PathBuf, Arc<DiskStore>)]) {
-    let stores =
-        targets.iter().map(|(_, disk)| disk.clone()).filter(|disk| disk.get_flash_status().is_some());
-    let tasks =
-        futures::future::join_all(stores.map(|disk| runtime.run_blocking(move || disk.detach_flash())));
-    if tokio::time::timeout(DETACH_TIMEOUT, tasks).await.is_err() {
-        tracing::error!("a disk or the flash device hangs, so the next start needs the flash directory");
-    }
+/// Lets the targets start again without their flash directory. Fails unless all `configured` ones can.
+async fn detach_flash(
+    runtime: &Runtime,
+    configured: &[PathBuf],
+    targets: &[(PathBuf, Arc<DiskStore>)],
+) -> Result<()> {
+    let tasks = configured.iter().map(async |directory| {
+        let store = targets.iter().find(|(opened, _)| opened == directory).map(|(_, store)| store.clone());
+        let path = directory.clone();
+        let task = runtime.run_blocking(move || {
+            store.inspect(|store| store.detach_flash());
+            needs_flash(&path)
+        });
+        tokio::time::timeout(DETACH_TIMEOUT, task).await.unwrap_or(true).then_some(directory)
+    });
+    let attached = Vec::from_iter(futures::future::join_all(tasks).await.into_iter().flatten());
+    ensure!(
+        attached.is_empty(),
+        "the targets {attached:?} have failed, hang or did not open, and may have changes on flash only; keep the flash directory for their next start"
+    );
+    Ok(())
 }
 
 async fn follow_revocations(
@@ -201,7 +218,7 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 capacity_bytes: settings.capacity_bytes,
                 write_cache_bytes: settings.write_cache_bytes,
             };
-            let flash = configuration.get_flash_options();
+            let flash = describe_flash(configuration);
             let open = move || (open_targets(directories, disk_options, flash, &mut pending), pending);
             let (opened, mut pending) = runtime.run_blocking(open).await;
             let mut targets = opened?;
@@ -268,6 +285,8 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 configuration.get_directory().into(),
             ));
             runtime.spawn(listener.serve(filter));
+            // This attaches the flash, so no await may follow: a signal would end the start without `detach_flash`.
+            targets.iter().for_each(|(_, disk)| disk.start_reclamation());
             anyhow::Ok((server, metadata, pending, targets))
         };
         let Some((server, metadata, mut pending, targets)) =
@@ -298,7 +317,10 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
         if error.is_none() {
             server.report_stop(&metadata).await;
         }
-        detach_flash(&runtime, &targets).await;
-        error.map_or(Ok(()), Err)
+        let detachment = match settings.flash_directory {
+            Some(_) => detach_flash(&runtime, &settings.targets, &targets).await,
+            None => Ok(()),
+        };
+        error.map_or(detachment, Err)
     })
 }

@@ -206,7 +206,7 @@ pub fn evaluate_health_checks(status: &ClusterStatus, target_reports: &[ReportTa
         Severity::Warning,
         "TARGET_FAILED",
         summarize_subjects(omitted_targets.chain(find_targets(|target| target.health == DiskHealth::Failed))),
-        "replace the disk and restart the server",
+        "the server's log has the cause: mount or restore a disk or flash directory that is absent, replace only a disk that has failed, and restart the server",
     );
     add_check(
         Severity::Warning,

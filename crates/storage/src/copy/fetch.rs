@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use stripefs_engine::{Store, StoreError};
+use stripefs_engine::{ReadSource, Store, StoreError};
 use stripefs_flow::{Credit, Flow};
 use stripefs_layout::{MAX_STRIPE_SIZE, MIB, ReplicaId, subtract_ranges};
 use stripefs_protocol::coding::Content;
@@ -106,6 +106,7 @@ fn read_response(
         }
         match indexes.read_extents(
             store,
+            ReadSource::from(fetch.priority),
             replica,
             &fetch.versions,
             range.clone(),

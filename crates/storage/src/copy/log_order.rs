@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use stripefs_engine::{Store, StoreError};
+use stripefs_engine::{ReadSource, Store, StoreError};
 use stripefs_layout::{ReplicaId, Sequence, intersect_ranges};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::history::Extent;
@@ -97,17 +97,18 @@ impl VersionIndex {
 pub(crate) struct VersionIndexes(Mutex<VecDeque<Arc<VersionIndex>>>);
 
 impl VersionIndexes {
-    /// Like [`Store::read_extents`], but reads a band in the order of its versions.
+    /// Like [`Store::read_extents_from`], but reads a band in the order of its versions.
     pub fn read_extents(
         &self,
         store: &dyn Store,
+        source: ReadSource,
         replica: ReplicaId,
         versions: &VersionSet,
         range: Range<u64>,
         max_bytes: u64,
     ) -> Result<(Vec<Extent>, u64), StoreError> {
         let Some(index) = self.find_or_load_index(store, replica, versions, range.start)? else {
-            return store.read_extents(replica, versions, range, max_bytes);
+            return store.read_extents_from(source, replica, versions, range, max_bytes);
         };
         let (mut runs, mut total_bytes) = (index.list_runs(versions, &range), 0);
         let count = runs.iter().position(|run| {
@@ -115,17 +116,19 @@ impl VersionIndexes {
             total_bytes > max_bytes
         });
         if count == Some(0) {
-            return store.read_extents(replica, versions, runs[0].range.clone(), max_bytes);
+            return store.read_extents_from(source, replica, versions, runs[0].range.clone(), max_bytes);
         }
         let end = count.map_or(range.end, |count| runs[count].range.start);
         runs.truncate(count.unwrap_or(usize::MAX));
         runs.sort_by_key(|run| run.sequence);
         let mut extents = Vec::with_capacity(runs.len());
         for run in runs {
-            match store.read_extents(replica, versions, run.range, u64::MAX) {
+            match store.read_extents_from(source, replica, versions, run.range, u64::MAX) {
                 Ok((parts, _)) => extents.extend(parts),
                 // Callers expect the corrupt range with the lowest offset.
-                Err(_) => return store.read_extents(replica, versions, range.start..end, max_bytes),
+                Err(_) => {
+                    return store.read_extents_from(source, replica, versions, range.start..end, max_bytes);
+                }
             }
         }
         extents.sort_by_key(|extent| extent.range.start);

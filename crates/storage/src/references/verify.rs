@@ -160,7 +160,7 @@ async fn find_absent_fragments(
 
 /// Reads the first of `codewords`, and returns their count.
 async fn check_contents(node: &Node, call: &VerifyReferences, codewords: &mut [Codeword]) -> usize {
-    let priority = Some(PRIORITY);
+    let priority = Some(node.get_verification_priority());
     let access = ShardAccess {
         object: call.object,
         groups: &call.groups,

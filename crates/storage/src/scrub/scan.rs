@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use stripefs_engine::StoreError;
+use stripefs_engine::{ReadSource, StoreError};
 use stripefs_flow::{Class, Flow};
 use stripefs_layout::{MIB, ReplicaId, Sequence};
 use stripefs_protocol::VersionSet;
@@ -74,7 +74,8 @@ impl<'a> RangeScan<'a> {
         let (max_bytes, remaining) = (target.get_chunk_bytes(class).min(MIB), self.range.clone());
         let credit = target.read_credits.acquire_credit(Flow::new(class, 0), max_bytes).await;
         let result = target.read_store(move |store| {
-            let (extents, end) = indexes.read_extents(store, replica, &versions, remaining, max_bytes)?;
+            let (extents, end) =
+                indexes.read_extents(store, ReadSource::Device, replica, &versions, remaining, max_bytes)?;
             credit.complete_request();
             let bands = match can_split.then(|| store.find_band_length(replica, end)).flatten() {
                 Some(length) => {

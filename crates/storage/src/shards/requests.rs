@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use stripefs_engine::{FragmentWriter, ShardChange, StoreError};
+use stripefs_engine::{FragmentWriter, ReadSource, ShardChange, StoreError};
 use stripefs_flow::{Credit, Flow};
 use stripefs_layout::{GIB, MAX_STRIPE_SIZE};
 use stripefs_protocol::coding::{FreeFragments, PutFragment, ReadFragment, ShardLoad};
@@ -146,10 +146,12 @@ fn submit_fragment_read(
 ) {
     target.clone().submit_data_read_with_credit(flow, call.range.len() as u64, move |credit| {
         let measurement = call.priority.is_none().then(|| target.start_read_measurement());
-        let pending =
-            target.store.schedule_fragment_read(call.location.replica, call.key, call.range.clone());
+        let source = call.priority.map_or(ReadSource::Cache, ReadSource::from);
+        let schedule =
+            || target.store.schedule_fragment_read(call.location.replica, call.key, call.range.clone());
+        let pending = (source == ReadSource::Cache).then(schedule).flatten();
         let read = move |target: &Target| {
-            let result = read_verified_range(target, &call);
+            let result = read_verified_range(target, source, &call);
             if let Some(measurement) = measurement {
                 target.finish_read_measurement(measurement, result.as_ref().map_or(0, Payload::get_length));
             }
@@ -171,7 +173,11 @@ fn submit_fragment_read(
     });
 }
 
-fn read_verified_range(target: &Target, call: &ReadFragment) -> Result<Payload, StorageError> {
+fn read_verified_range(
+    target: &Target,
+    source: ReadSource,
+    call: &ReadFragment,
+) -> Result<Payload, StorageError> {
     let (replica, range) = (call.location.replica, call.range.clone());
     if let Some(capability) = call.capability {
         let info = target.store.get_shard_info(replica).map_err(|error| target.convert_error(error))?;
@@ -179,7 +185,7 @@ fn read_verified_range(target: &Target, call: &ReadFragment) -> Result<Payload, 
             return Err(StorageError::PermissionDenied);
         }
     }
-    match target.store.read_fragment(replica, call.key, range.clone()) {
+    match target.store.read_fragment_from(source, replica, call.key, range.clone()) {
         Ok(data) if data.data.len() == range.len() => Ok(data),
         Ok(_) => Err(StorageError::InvalidRequest(format!("range {range:?} ends after the fragment"))),
         Err(StoreError::Corrupt { range: offsets, .. }) => {

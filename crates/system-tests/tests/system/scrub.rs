@@ -7,7 +7,8 @@ use stripefs_engine::Store;
 use stripefs_layout::ReplicaId;
 use stripefs_metadata::MetadataOptions;
 use stripefs_protocol::metadata::{
-    CheckCursor, CheckServerStop, CheckTarget, InconsistencyKind, ReplicaReport, StopBlocker, StripingReport,
+    CheckCursor, CheckServerStop, CheckTarget, Discrepancy, InconsistencyKind, ReplicaReport, StopBlocker,
+    StripingReport, VerifyReplica,
 };
 use stripefs_protocol::storage::StorageRequest;
 use stripefs_runtime::Environment;
@@ -45,6 +46,37 @@ async fn the_scrub_repairs_either_copy_without_a_read() {
         }
     }
     assert_eq!(repair_count, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_and_a_comparison_repair_corruption_that_the_page_cache_hides() {
+    for (uses_scrub, copy_index) in [(true, 0), (false, 0), (false, 1)] {
+        let cluster = Cluster::start_with(MetadataOptions::default(), |_, options| {
+            if uses_scrub {
+                options.scrub_interval = Duration::from_secs(20)
+            }
+        })
+        .await;
+        let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+        let file = open_striped(&client, 1).await;
+        file.write_at(0, create_data(1, UNIT)).await.unwrap();
+        sleep_seconds(1).await;
+        let copies = get_replicas(&client, &file).await;
+        let (disk, replica) =
+            (&cluster.disks[copies[copy_index].server.0 as usize], copies[copy_index].location.replica);
+        disk.set_corrupt_data_cached(true);
+        disk.corrupt_range(replica, 100..200);
+        if !uses_scrub {
+            let object = disk.load_replica(replica).unwrap().identity.object;
+            let call =
+                VerifyReplica { file: file.get_id(), object, replica: copies[1].location.replica, offset: 0 };
+            let comparison = client.get_administration().call(call).await.unwrap().unwrap();
+            assert_eq!(comparison.discrepancy, Some(Discrepancy::Corrupt { replica, range: 100..200 }));
+        }
+        sleep_seconds(45).await;
+        disk.set_corrupt_data_cached(false);
+        assert_eq!(disk.read_range(replica, 0..UNIT).unwrap().data.data, create_data(1, UNIT));
+    }
 }
 
 #[tokio::test(start_paused = true)]

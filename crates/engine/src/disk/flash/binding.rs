@@ -1,7 +1,7 @@
 //! The files that bind a run of a target to its directory on flash, and the start after a crash.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -42,14 +42,19 @@ impl FlashOptions {
 
 type DirectoryOpener = Box<dyn Fn(u128) -> io::Result<Arc<dyn Directory>> + Send + Sync>;
 
+/// Fails if the flash directory is not on its device.
+pub type MountCheck = Arc<dyn Fn() -> io::Result<()> + Send + Sync>;
+
 pub struct FlashDevice {
+    /// Precedes each new journal. A start replays the old one wherever it finds it.
+    pub check_mount: MountCheck,
     /// Gets the disk ID.
     pub open_directory: DirectoryOpener,
     pub capacity_bytes: u64,
 }
 
-impl From<FlashOptions> for FlashDevice {
-    fn from(FlashOptions { directory, capacity_bytes }: FlashOptions) -> Self {
+impl FlashDevice {
+    pub fn new(FlashOptions { directory, capacity_bytes }: FlashOptions, check_mount: MountCheck) -> Self {
         let open_directory = move |disk: u128| {
             // A missing directory is never created, since its device may not be mounted.
             let opened = std::fs::read_dir(&directory)
@@ -60,7 +65,7 @@ impl From<FlashOptions> for FlashDevice {
                 Err(error) => Err(io::Error::other(format!("cannot open {directory:?}: {error}"))),
             }
         };
-        Self { open_directory: Box::new(open_directory), capacity_bytes }
+        Self { check_mount, open_directory: Box::new(open_directory), capacity_bytes }
     }
 }
 
@@ -99,6 +104,7 @@ fn remove_files(directory: &dyn Directory) {
 impl Binding {
     /// The disk must have no marker.
     pub fn create_files(device: &FlashDevice, disk: u128, nonce: u64) -> io::Result<Self> {
+        (device.check_mount)()?;
         let directory = (device.open_directory)(disk)?;
         let create_files = || {
             let max_bytes = (device.capacity_bytes - SLOT_FILE_BYTES).min(MAX_JOURNAL_BYTES);
@@ -116,8 +122,9 @@ impl Binding {
         create_files().inspect_err(|_| remove_files(&*directory))
     }
 
-    /// Fails if a file was deleted. Its writes and flushes still succeed, but no start would find them.
+    /// Fails if a file is no longer at its path. Its writes and flushes still succeed, but no start would find them.
     fn check_files(&self) -> io::Result<()> {
+        self.directory.check_path()?;
         FILE_NAMES.iter().try_for_each(|name| {
             let file = self.directory.open_file(name)?;
             file.map(drop).ok_or_else(|| io::Error::other(format!("the file {name:?} was deleted")))
@@ -144,6 +151,11 @@ impl Binding {
     pub fn remove_files(self) {
         remove_files(&*self.directory);
     }
+}
+
+/// Returns `false` if the next start of the target in `directory` is known to need no flash.
+pub fn needs_flash(directory: &Path) -> bool {
+    directory.join(MARKER_NAME).try_exists().unwrap_or(true)
 }
 
 pub fn create_marker(disk: &dyn Directory) -> io::Result<()> {

@@ -10,10 +10,12 @@ use std::sync::Arc;
 use stripefs_protocol::compute_checksum;
 
 use crate::disk::OpenError;
+use crate::disk::damage::is_transient_error;
 use crate::disk::files::{Directory, File};
 use crate::disk::index::Checkpoint;
 use crate::disk::log::batch::BATCH_ALIGNMENT;
-use crate::disk::log::recovery::has_batch;
+use crate::disk::log::checksums::extend_checksum;
+use crate::disk::log::recovery::{flush_recovered_file, has_batch};
 use crate::disk::log::segments::{LogPosition, get_segment_name};
 
 /// As in the log, no two records share a sector.
@@ -25,6 +27,8 @@ const HEADER_BYTES: usize = 56;
 pub struct LogRange {
     pub start: LogPosition,
     pub length: u64,
+    /// See [`crate::disk::log::writer::WrittenBatch::segment_checksums`].
+    pub segment_checksums: (u32, u32),
 }
 
 struct RecordHeader {
@@ -83,6 +87,8 @@ impl Journal {
     }
 
     /// The caller has checked that this overwrites only records which the disk has. `read_segment` is like [`File::read_into`].
+    ///
+    /// Fails if it returns other bytes than the log has written, as after a failed write-back and an eviction.
     pub fn append_range(
         &mut self,
         range: &LogRange,
@@ -90,6 +96,7 @@ impl Journal {
         read_segment: impl Fn(u64, usize, &mut Vec<u8>) -> io::Result<()>,
     ) -> io::Result<()> {
         let (mut position, end_offset) = (range.start, range.start.offset + range.length);
+        let (mut segment_checksum, expected_checksum) = range.segment_checksums;
         while position.offset < end_offset {
             let offset = self.appended_bytes % self.capacity_bytes;
             let length = (end_offset - position.offset)
@@ -98,6 +105,7 @@ impl Journal {
             if length > 0 {
                 self.buffer.clear();
                 read_segment(position.offset, length as usize, &mut self.buffer)?;
+                segment_checksum = extend_checksum(segment_checksum, &self.buffer);
                 let checksum = compute_checksum(&self.buffer);
                 let mut header = RecordHeader { position, length, checksum, disk_counter }.encode(self.nonce);
                 header.resize(BLOCK_BYTES as usize, 0);
@@ -105,6 +113,10 @@ impl Journal {
             }
             self.appended_bytes += BLOCK_BYTES + length;
             position = position.add_bytes(length);
+        }
+        if segment_checksum != expected_checksum {
+            let (name, offsets) = (get_segment_name(position.segment), range.start.offset..end_offset);
+            return Err(io::Error::other(format!("the page cache has lost the bytes {offsets:?} of {name}")));
         }
         Ok(())
     }
@@ -123,12 +135,16 @@ pub fn replay_journal(
     disk: &dyn Directory,
     checkpoint: &Checkpoint,
 ) -> Result<u64, OpenError> {
-    let read_journal = |offset, length| file.read_bytes(offset, length).map_err(OpenError::MissingFlash);
+    // An unreadable record counts as a corrupt one, so the start is refused only if the log needs it.
+    let read_journal = |offset, length| match file.read_bytes(offset, length) {
+        Err(error) if is_transient_error(&error) => Err(OpenError::MissingFlash(error)),
+        result => Ok(result.ok()),
+    };
     let file_length = file.get_length().map_err(OpenError::MissingFlash)?;
     let mut records = Vec::new();
     for offset in (BLOCK_BYTES..file_length).step_by(BLOCK_BYTES as usize) {
-        let header =
-            RecordHeader::decode(&read_journal(offset - BLOCK_BYTES, HEADER_BYTES)?, checkpoint.nonce);
+        let bytes = read_journal(offset - BLOCK_BYTES, HEADER_BYTES)?;
+        let header = bytes.and_then(|bytes| RecordHeader::decode(&bytes, checkpoint.nonce));
         records.extend(header.map(|header| (offset, header)));
     }
     let disk_counter = records.iter().map(|(_, header)| header.disk_counter).max().unwrap_or_default();
@@ -147,10 +163,12 @@ pub fn replay_journal(
     for (offset, header) in records.into_iter().filter(|(_, header)| is_needed(header)) {
         let bytes = read_journal(offset, header.length as usize)?;
         // Otherwise the record is torn, or partly overwritten by a later one.
-        if compute_checksum(&bytes) == header.checksum {
+        if let Some(bytes) = bytes.filter(|bytes| compute_checksum(bytes) == header.checksum) {
             let segment_file = disk.create_file(&get_segment_name(header.position.segment))?;
+            if segments.insert(header.position.segment) {
+                flush_recovered_file(&*segment_file)?;
+            }
             segment_file.write_bytes(header.position.offset, &bytes)?;
-            segments.insert(header.position.segment);
             replayed_bytes += header.length;
         }
     }

@@ -17,7 +17,9 @@ use stripefs_protocol::flash::{FlashState, FlashStatus};
 use stripefs_protocol::metadata::DiskLabel;
 
 use self::binding::{Binding, create_marker, remove_marker};
-pub use self::binding::{FlashDevice, FlashOptions, MARKER_NAME, recover_from_flash};
+pub use self::binding::{
+    FlashDevice, FlashOptions, MARKER_NAME, MountCheck, needs_flash, recover_from_flash,
+};
 pub use self::destage::{Destager, MAX_UNDESTAGED_SEGMENT_COUNT};
 use self::journal::{Journal, LogRange};
 use super::Engine;
@@ -54,6 +56,8 @@ pub(super) struct Flash {
     is_detached: AtomicBool,
     /// The last batch whose flush has started. Changes under the lock of `attachment`.
     started_counter: AtomicU64,
+    /// The calibration has found that the disk's flushes are short, so its costs are zero.
+    pub is_disk_fast: AtomicBool,
     status: Mutex<FlashStatus>,
     pub signal: Signal,
 }
@@ -65,6 +69,7 @@ impl Flash {
             attachment: Mutex::default(),
             is_detached: AtomicBool::new(false),
             started_counter: AtomicU64::new(0),
+            is_disk_fast: AtomicBool::new(false),
             status: Mutex::default(),
             signal: Signal::default(),
         }
@@ -86,7 +91,8 @@ fn list_ranges<'a>(batches: &[&'a WrittenBatch]) -> Vec<(LogRange, &'a WrittenBa
     let groups = batches.chunk_by(|left, right| left.batch.position.segment == right.batch.position.segment);
     let create_range = |group: &[&'a WrittenBatch]| {
         let length = group.iter().map(|written| written.batch.header.length).sum();
-        (LogRange { start: group[0].batch.position, length }, group[0])
+        let segment_checksums = (group[0].segment_checksums.0, group[group.len() - 1].segment_checksums.1);
+        (LogRange { start: group[0].batch.position, length, segment_checksums }, group[0])
     };
     groups.map(create_range).collect()
 }
@@ -239,7 +245,9 @@ impl Engine {
         }
         let excess_duration = duration.saturating_sub(costs.append_latency.max(MIN_SLOW_FLUSH_DURATION));
         let flash_bytes = if is_journaled { log_bytes } else { 0 };
-        if !excess_duration.is_zero() && costs.compute_transfer_bytes(excess_duration) >= flash_bytes {
+        let is_disk_faster = self.flash.is_disk_fast.load(Ordering::Relaxed)
+            || costs.compute_transfer_bytes(excess_duration) >= flash_bytes;
+        if !excess_duration.is_zero() && is_disk_faster {
             *pause_end = Some(Instant::now() + SLOW_FLASH_PAUSE_FACTOR * duration);
             self.release_marker()?;
         } else if self.is_destage_due() {

@@ -63,18 +63,23 @@ struct ChecksumTable {
     generation: u64,
     checksums: Vec<[u8; 4]>,
     is_dirty: bool,
+    /// The copy that could not be read may be the newer one.
+    has_unread_copy: bool,
 }
 
 impl ChecksumTable {
     /// Reads the newest intact copy. Without one, no page of the group verifies until it is written.
+    /// Fails if both are unreadable, since the disk may still have them.
     fn load_newest(file: &dyn File, group: u64) -> io::Result<Self> {
-        let mut table =
-            Self { generation: 0, checksums: vec![[0; 4]; GROUP_PAGE_COUNT as usize], is_dirty: false };
+        let checksums = vec![[0; 4]; GROUP_PAGE_COUNT as usize];
+        let mut table = Self { generation: 0, checksums, is_dirty: false, has_unread_copy: false };
         for copy_index in 0..TABLE_COPY_COUNT {
             let bytes = match file.read_bytes(locate_table(group, copy_index), PAGE_BYTES) {
                 Ok(bytes) => bytes,
-                Err(error) if is_transient_error(&error) => return Err(error),
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => continue,
+                Err(error) if is_transient_error(&error) || table.has_unread_copy => return Err(error),
                 Err(error) => {
+                    table.has_unread_copy = true;
                     tracing::warn!(group, copy_index, %error, "cannot read a checksum table of the index");
                     continue;
                 }
@@ -89,6 +94,12 @@ impl ChecksumTable {
     }
 
     fn write_copy(&mut self, file: &dyn File, group: u64) -> io::Result<()> {
+        if self.has_unread_copy && Self::load_newest(file, group)?.generation > self.generation {
+            return Err(io::Error::other(format!(
+                "a failed read has hidden the newest checksum table of group {group}"
+            )));
+        }
+        self.has_unread_copy = false;
         (self.generation, self.is_dirty) = (self.generation + 1, false);
         let mut bytes = [&self.generation.to_le_bytes(), self.checksums.as_flattened()].concat();
         bytes.extend(compute_page_checksum(group, &bytes));

@@ -8,7 +8,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 use super::blob::BLOCK_BYTES;
 
 /// Returns the checksum of the bytes that have `checksum`, followed by `bytes`.
-fn extend_checksum(checksum: u32, bytes: &[u8]) -> u32 {
+pub fn extend_checksum(checksum: u32, bytes: &[u8]) -> u32 {
     let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, (!checksum).into());
     digest.update(bytes);
     digest.finalize() as u32

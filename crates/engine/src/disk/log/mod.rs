@@ -3,7 +3,7 @@
 pub(super) mod batch;
 pub(super) mod blob;
 mod change_queue;
-mod checksums;
+pub mod checksums;
 mod flush;
 pub(super) mod pipeline;
 pub(super) mod read_history;

@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use stripefs_protocol::compute_checksum;
 
-use super::batch::{BATCH_ALIGNMENT, Batch, BatchHeader, HEADER_BYTES, read_watermark};
+use super::batch::{BATCH_ALIGNMENT, Batch, BatchHeader, HEADER_BYTES, WATERMARK_NAME, read_watermark};
 use super::blob::{BLOCK_BYTES, Blob, BlobReader, compute_blob_size};
 use super::pipeline::MAX_WRITTEN_BATCH_COUNT;
 use super::segment_reader::SegmentReader;
 use super::segments::{LogPosition, MAX_POOL_SIZE, get_segment_name};
 use crate::disk::OpenError;
-use crate::disk::damage::DamageLog;
+use crate::disk::damage::{DamageLog, is_transient_error, read_probe_sectors};
 use crate::disk::files::{Directory, File};
 use crate::disk::flash::MAX_UNDESTAGED_SEGMENT_COUNT;
 use crate::disk::index::Checkpoint;
@@ -26,6 +26,24 @@ use crate::disk::space::preallocation::SPARE_SEGMENT_NAME;
 const MAX_LATER_SEGMENT_COUNT: usize =
     MAX_UNDESTAGED_SEGMENT_COUNT + 2 * MAX_WRITTEN_BATCH_COUNT + 1 + MAX_POOL_SIZE as usize;
 const SCAN_CHUNK_BYTES: u64 = 1 << 20;
+
+/// Makes what recovery reads from `file` durable. After a crash of the process the page cache can hold unflushed
+/// data, and after a failed write-back even clean pages that never reached the disk.
+pub fn flush_recovered_file(file: &dyn File) -> io::Result<()> {
+    // The first flush reports a failed write-back that the last process did not see. The eviction drops those pages.
+    file.flush_data().or_else(|_| file.flush_data())?;
+    file.evict_cache()
+}
+
+/// An unreadable watermark counts as a corrupt one. It is deleted, because each write would have to read its page.
+pub fn remove_unreadable_watermark(directory: &dyn Directory) -> io::Result<()> {
+    let is_damaged = || read_watermark(directory, 0).is_err_and(|error| !is_transient_error(&error));
+    if is_damaged() && read_probe_sectors(directory).is_ok() && is_damaged() {
+        tracing::warn!("replacing an unreadable watermark");
+        directory.remove_file(WATERMARK_NAME)?;
+    }
+    Ok(())
+}
 
 struct LogReader<'a> {
     directory: &'a dyn Directory,
@@ -38,17 +56,19 @@ impl LogReader<'_> {
         self.directory.open_file(&get_segment_name(segment))
     }
 
-    /// Makes what recovery reads durable. After a crash of the process the page cache can hold unflushed
-    /// data, and after a failed flush even clean pages that never reached the disk.
     fn flush_segment(&self, segment: u64) -> io::Result<()> {
-        self.open_segment(segment)?.map_or(Ok(()), |file| file.flush_data().and_then(|()| file.evict_cache()))
+        self.open_segment(segment)?.map_or(Ok(()), |file| flush_recovered_file(&*file))
     }
 
-    /// Returns `None` if the segment is missing or ends within the range.
+    /// Returns `None` if the segment is missing or ends within the range. An unreadable page counts as a corrupt one,
+    /// because it may be past the end of the log.
     fn read_bytes(&self, position: LogPosition, length: u64) -> io::Result<Option<Vec<u8>>> {
         match self.open_segment(position.segment)? {
             Some(file) if position.add_bytes(length).offset <= file.get_length()? => {
-                file.read_bytes(position.offset, length as usize).map(Some)
+                let (offsets, mut bytes) = (position.offset..position.offset + length, Vec::new());
+                let mut reader = SegmentReader::new(self.directory, self.damage, None);
+                reader.read_into(position.segment, offsets, false, &mut bytes)?;
+                Ok(Some(bytes))
             }
             _ => Ok(None),
         }

@@ -27,6 +27,8 @@ pub struct SegmentReader<'a> {
     pub min_direct_bytes: u64,
     /// Large reads use the page cache too.
     pub is_buffered: bool,
+    /// All reads come from the device. The kernel first writes the dirty pages of their ranges.
+    pub bypasses_cache: bool,
     /// Zeros have replaced some bytes. The disk may still have them.
     pub has_failed_read: bool,
 }
@@ -60,6 +62,7 @@ impl<'a> SegmentReader<'a> {
             segment: None,
             min_direct_bytes: MIN_DIRECT_READ_BYTES,
             is_buffered: false,
+            bypasses_cache: false,
             has_failed_read: false,
         }
     }
@@ -100,7 +103,8 @@ impl<'a> SegmentReader<'a> {
 
     /// Starts to read `offsets` into the page cache.
     pub fn prefetch_range(&mut self, segment: u64, offsets: Range<u64>) {
-        if !self.damage.has_unreadable_page(segment)
+        if !self.bypasses_cache
+            && !self.damage.has_unreadable_page(segment)
             && let Ok(Some(file)) = self.open_segment(segment)
         {
             file.prefetch_range(offsets.start, offsets.end - offsets.start);
@@ -109,6 +113,9 @@ impl<'a> SegmentReader<'a> {
 
     /// Returns whether a read of `offsets` should bypass the page cache: it is large, uncached, and not a repetition.
     pub fn choose_direct_read(&mut self, segment: u64, offsets: &Range<u64>) -> bool {
+        if self.bypasses_cache {
+            return true;
+        }
         // The first and the last page can be cached for an adjacent blob.
         offsets.end - offsets.start >= self.min_direct_bytes
             && !self.is_buffered
@@ -143,7 +150,7 @@ impl<'a> SegmentReader<'a> {
         let read_range = |offset, length, buffer: &mut Vec<u8>| {
             let is_large = length as u64 >= self.min_direct_bytes;
             // Read-ahead and large folios would reach a bad sector from intact pages.
-            if self.damage.has_unreadable_page(segment) || is_direct {
+            if self.damage.has_unreadable_page(segment) || is_direct || self.bypasses_cache {
                 return read_uncached(offset, length, buffer);
             }
             if is_large {

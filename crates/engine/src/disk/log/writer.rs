@@ -9,6 +9,7 @@ use stripefs_protocol::compute_checksum;
 
 use super::batch::{BATCH_ALIGNMENT, Batch, BatchHeader, HEADER_BYTES, Operations};
 use super::blob::{BlobData, compute_blob_size};
+use super::checksums::extend_checksum;
 use super::segment_file::{SegmentFile, list_zeros};
 use super::segments::{LogPosition, get_segment_name};
 use crate::disk::Engine;
@@ -31,6 +32,8 @@ pub struct HeadSegment {
     zeros_end: u64,
     open_time: Instant,
     large_blob_count: u64,
+    /// See [`WrittenBatch::segment_checksums`].
+    checksum: u32,
 }
 
 impl HeadSegment {
@@ -44,6 +47,7 @@ impl HeadSegment {
             zeros_end: 0,
             open_time: Instant::now(),
             large_blob_count: 0,
+            checksum: 0,
         })
     }
 
@@ -113,6 +117,8 @@ pub struct WrittenBatch {
     pub is_file_new: bool,
     /// The batch has extended `file`.
     pub is_append: bool,
+    /// Of the segment's bytes up to the start and up to the end of the batch. Zero without a flash device.
+    pub segment_checksums: (u32, u32),
 }
 
 pub struct LogWriter {
@@ -224,6 +230,12 @@ impl LogWriter {
         for (table, data) in tables.iter().zip(&contents) {
             slices.extend([IoSlice::new(table), IoSlice::new(&data.bytes)]);
         }
+        let previous_checksum = head.checksum;
+        if engine.flash.device.is_some() {
+            let padding = list_zeros(length - slices.iter().map(|slice| slice.len() as u64).sum::<u64>());
+            let padded_slices = slices.iter().chain(&padding);
+            head.checksum = padded_slices.fold(previous_checksum, |sum, slice| extend_checksum(sum, slice));
+        }
         head.append_slices(engine, slices)?;
         head.large_blob_count +=
             contents.iter().filter(|data| data.bytes.len() >= MIN_LARGE_BLOB_BYTES).count() as u64;
@@ -232,6 +244,7 @@ impl LogWriter {
             file: head.file.clone(),
             is_append: head.end.offset > head.recycled_length.max(head.zeros_end),
             is_file_new,
+            segment_checksums: (previous_checksum, head.checksum),
         })
     }
 }

@@ -3,11 +3,14 @@
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use stripefs_protocol::backup::BackupId;
 use stripefs_protocol::inventory::{MembershipSummary, ServerContent};
 use stripefs_protocol::metadata::DiskLabel;
 
 use super::*;
+use crate::disk::slot_file;
 
 #[test]
 fn compaction_does_not_raise_the_counter_before_the_registration() {
@@ -56,6 +59,28 @@ fn the_label_survives_a_restart_and_one_corrupt_block() {
     assert_eq!(open_store().get_label(), label);
     file.write_all_at(b"corrupt", 4196).unwrap();
     assert_eq!(open_store().get_label(), DiskLabel::default());
+}
+
+#[test]
+fn a_long_label_survives_two_torn_writes() {
+    for torn_offset in [600, 4096 + 600] {
+        let disk = Arc::<SimulatedDisk>::default();
+        let file = slot_file::create_file(&*disk.open_directory(), "label").unwrap();
+        slot_file::write_value(&*file, &vec![1_u8; 2000]).unwrap();
+        file.write_bytes(torn_offset, b"torn").and_then(|()| file.flush_data()).unwrap();
+        let mut image = disk.lock_state().image.clone();
+        disk.lock_state().events = Some(Vec::new());
+        slot_file::write_value(&*file, &vec![2_u8; 2000]).unwrap();
+        for event in disk.lock_state().events.take().unwrap() {
+            image.apply_event(&event);
+            for seed in 0..8 {
+                let crashed =
+                    SimulatedDisk::from_image(image.lose_power(&mut StdRng::seed_from_u64(seed), 0.5));
+                let file = crashed.open_directory().create_file("label").unwrap();
+                assert!(slot_file::read_value::<Vec<u8>>(&*file).is_some(), "torn_offset={torn_offset}");
+            }
+        }
+    }
 }
 
 #[test]

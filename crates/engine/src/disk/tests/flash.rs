@@ -7,8 +7,8 @@ use stripefs_protocol::metadata::{DiskHealth, DiskLabel};
 
 use super::simulated_disk::DiskImage;
 use super::*;
-use crate::DiskCosts;
 use crate::disk::flash::{FlashDevice, MARKER_NAME};
+use crate::{DiskCosts, FlashOptions};
 
 /// Leaves a journal of 96 KiB, which the workloads overwrite many times.
 const FLASH_BYTES: u64 = 112 << 10;
@@ -26,6 +26,7 @@ pub fn recover_with_flash(
 ) -> Result<DiskStore, OpenError> {
     let flash = flash.clone();
     let device = FlashDevice {
+        check_mount: Arc::new(|| Ok(())),
         open_directory: Box::new(move |_| Ok(flash.open_directory())),
         capacity_bytes: FLASH_BYTES,
     };
@@ -280,6 +281,66 @@ fn a_target_needs_no_flash_while_it_bypasses_a_slow_device_and_then_uses_it_agai
         );
         store.get_flash_status().unwrap().pending_bytes > 0 && has_marker(&disk)
     });
+}
+
+#[test]
+fn a_slow_flash_device_is_bypassed_in_front_of_a_disk_with_short_flushes() {
+    let (disk, flash, store) = create_store();
+    wait_until("the disk counts as fast", || {
+        store.engine.calibrate_disk().unwrap() && store.get_disk_costs() == DiskCosts::default()
+    });
+    flash.lock_state().flush_duration = Duration::from_millis(10);
+    write_range(&store, REPLICA, 1, 0..1000);
+    assert!(!has_marker(&disk));
+}
+
+#[test]
+fn an_unreadable_sector_of_the_journal_refuses_the_start_only_if_the_disk_lacks_its_record() {
+    let (disk, _flash, store) = create_store();
+    write_range(&store, REPLICA, 1, 0..1000);
+    let destaged_bytes = store.get_flash_status().unwrap().pending_bytes as usize;
+    store.engine.destage_batches(u64::MAX).unwrap();
+    write_range(&store, REPLICA, 2, 1000..2000);
+    for (offset, expected_count) in [(0, Some(2)), (4096, Some(2)), (destaged_bytes, None)] {
+        let crashed = lose_power(&disk);
+        let flash = crashed.connect_flash();
+        flash.lock_state().unreadable_range = Some(("journal".into(), offset..offset + 512));
+        let entry_count = recover_with_flash(&crashed, &flash).ok().map(|store| count_entries(&store));
+        assert_eq!(entry_count, expected_count, "offset={offset}");
+    }
+}
+
+#[test]
+fn a_batch_that_the_page_cache_has_lost_is_not_confirmed_from_the_journal() {
+    let (disk, _flash, store) = create_store();
+    write_range(&store, REPLICA, 1, 0..1000);
+    store.engine.destage_batches(u64::MAX).unwrap();
+    let mut state = disk.lock_state();
+    (state.reads_zeros, state.fails_flushes) = (true, true);
+    drop(state);
+    let mutation = Mutation::Write { offset: 0, data: create_payload(2, 1000).into() };
+    assert!(apply_change(&store, REPLICA, create_append(2, mutation)).is_err());
+    let crashed = lose_power(&disk);
+    assert_eq!(count_entries(&recover_with_flash(&crashed, &crashed.connect_flash()).unwrap()), 1);
+}
+
+#[test]
+fn no_change_is_confirmed_from_a_flash_directory_that_has_left_its_path() {
+    let [target, flash] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let options = FlashOptions { directory: flash.path().join("mounted"), capacity_bytes: 1 << 20 };
+    std::fs::create_dir(&options.directory).unwrap();
+    let device = FlashDevice::new(options.clone(), Arc::new(|| Ok(())));
+    let directory = Arc::new(crate::disk::SystemDirectory::lock_path(target.path()).unwrap());
+    let store =
+        DiskStore::start_log(Engine::recover_with_flash(directory, &SMALL_CAPACITY, Some(device)).unwrap())
+            .unwrap();
+    *store.engine.disk_costs.lock() = DISK_COSTS;
+    store.engine.attach_flash().unwrap();
+    create_replica(&store, REPLICA);
+    assert!(crate::needs_flash(target.path()));
+    std::fs::rename(&options.directory, flash.path().join("moved")).unwrap();
+    write_range(&store, REPLICA, 1, 0..1000);
+    assert!(!crate::needs_flash(target.path()));
 }
 
 #[test]

@@ -50,6 +50,29 @@ fn destroying_every_sector_of_an_interrupted_flush_costs_no_other_page() {
     }
 }
 
+#[test]
+fn a_write_after_a_failed_read_of_checksum_tables_costs_no_other_page() {
+    // Two flushes leave the newest table in the first copy.
+    for unreadable_length in [PAGE_BYTES, 2 * PAGE_BYTES] {
+        let disk = Arc::<SimulatedDisk>::default();
+        let write_page = |pages: &ChecksummedPages, index: u8| {
+            pages.write(u64::from(index) * PAGE_BYTES as u64, &[index; PAGE_BYTES])
+        };
+        let pages = open_pages(&disk);
+        for index in 1..=2 {
+            write_page(&pages, index).and_then(|()| pages.sync_data()).unwrap();
+        }
+        disk.lock_state().unreadable_range = Some((INDEX_NAME.into(), 0..unreadable_length));
+        let pages = open_pages(&disk);
+        let result = write_page(&pages, 3);
+        disk.lock_state().unreadable_range = None;
+        _ = result.and_then(|()| pages.sync_data());
+        let mut page = [0; PAGE_BYTES];
+        open_pages(&disk).read(2 * PAGE_BYTES as u64, &mut page).unwrap();
+        assert_eq!(page, [2; PAGE_BYTES]);
+    }
+}
+
 fn write_version_1_index(disk: &Arc<SimulatedDisk>) {
     let (pages, mut content) = (open_pages(disk), Vec::new());
     for page_index in 0..pages.len().unwrap() / PAGE_BYTES as u64 {

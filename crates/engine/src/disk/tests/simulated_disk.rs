@@ -163,6 +163,12 @@ pub struct DiskState {
     pub fails_writes: bool,
     pub fails_reads: bool,
     pub is_uncached: bool,
+    /// Segments read as zeros, as after a failed write-back and an eviction.
+    pub reads_zeros: bool,
+    /// The next flush reports a failed write-back of earlier data.
+    pub has_write_back_error: bool,
+    /// Only direct reads notice `unreadable_range`.
+    pub caches_unreadable_range: bool,
     /// Writes get `ENOSPC`, until a file is shortened.
     pub is_full: bool,
     pub fails_flushes: bool,
@@ -191,6 +197,18 @@ pub struct DiskState {
 impl DiskState {
     fn check_inode(&self, name: &str) -> io::Result<()> {
         self.broken_file.iter().find(|file| file.0 == name).map_or(Ok(()), |file| Err(file.1.into()))
+    }
+
+    fn check_sectors(&mut self, name: &str, range: &Range<usize>) -> io::Result<()> {
+        if let Some((unreadable_name, unreadable)) = &self.unreadable_range
+            && unreadable_name == name
+            && unreadable.start < range.end
+            && range.start < unreadable.end
+        {
+            self.failed_read_count += 1;
+            return Err(Errno::IO.into());
+        }
+        Ok(())
     }
 
     fn apply_event(&mut self, event: Event) {
@@ -272,6 +290,9 @@ impl Directory for Arc<SimulatedDisk> {
 
     fn read_direct(&self, name: &str, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {
         self.lock_state().direct_read_count += 1;
+        if self.lock_state().caches_unreadable_range {
+            self.lock_state().check_sectors(name, &(offset as usize..offset as usize + length))?;
+        }
         self.open_file(name)?.ok_or(ErrorKind::NotFound)?.read_into(offset, length, buffer)
     }
 
@@ -326,13 +347,12 @@ impl File for SimulatedFile {
             return Err(Errno::IO.into());
         }
         let range = offset as usize..offset as usize + length;
-        if let Some((name, unreadable)) = &state.unreadable_range
-            && *name == self.name
-            && unreadable.start < range.end
-            && range.start < unreadable.end
-        {
-            state.failed_read_count += 1;
-            return Err(Errno::IO.into());
+        if !state.caches_unreadable_range {
+            state.check_sectors(&self.name, &range)?;
+        }
+        if state.reads_zeros && self.name.starts_with("segment") {
+            buffer.resize(buffer.len() + length, 0);
+            return Ok(());
         }
         state.read_bytes += length;
         buffer.extend_from_slice(
@@ -383,7 +403,9 @@ impl File for SimulatedFile {
         let duration = self.disk.lock_state().flush_duration;
         std::thread::sleep(duration);
         let mut state = self.disk.lock_state();
-        if state.fails_flushes {
+        if self.name.starts_with("segment") && std::mem::take(&mut state.has_write_back_error) {
+            return Err(Errno::IO.into());
+        } else if state.fails_flushes {
             let inode = state.image.inodes.entry(self.inode).or_default();
             (inode.unflushed_sectors, inode.is_cache_stale) = (Vec::new(), true);
             return Err(Errno::IO.into());

@@ -7,7 +7,7 @@ use stripefs_protocol::metadata::DiskHealth;
 
 use super::corruption::{RECORD_BYTES, create_store, find_record};
 use super::*;
-use crate::DamagedRanges;
+use crate::{DamagedRanges, ReadSource};
 
 /// Returns the corrupt ranges of the first record, which has `length` bytes, and verifies all its other bytes.
 fn list_corrupt_ranges(store: &DiskStore, length: u64) -> Vec<Range<u64>> {
@@ -63,6 +63,59 @@ fn an_unreadable_sector_in_the_last_batch_does_not_keep_the_target_from_opening(
     let store = open_without_maintenance(&disk).unwrap();
     store.commit_entries(REPLICA, Sequence(1));
     assert_eq!(list_corrupt_ranges(&store, RECORD_BYTES), vec![0..8192; 1]);
+}
+
+#[test]
+fn an_unreadable_sector_past_the_end_of_the_log_or_in_the_watermark_does_not_keep_the_target_from_opening() {
+    let (disk, _store) = create_store(1);
+    let (segment, _) = find_record(&disk, 1);
+    let end = disk.open_directory().create_file(&segment).unwrap().get_length().unwrap() as usize;
+    for (name, offset) in [(segment.as_str(), end), ("watermark", 0)] {
+        let disk = disk.copy_disk();
+        disk.open_directory().create_file(&segment).unwrap().set_length(end as u64 + 8192).unwrap();
+        disk.lock_state().unreadable_range = Some((name.into(), offset..offset + 512));
+        let store = open_without_maintenance(&disk).unwrap_or_else(|error| panic!("{name}: {error}"));
+        store.commit_entries(REPLICA, Sequence(1));
+        assert_eq!(list_corrupt_ranges(&store, RECORD_BYTES), [], "{name}");
+    }
+}
+
+#[test]
+fn an_unreadable_header_of_a_flushed_batch_keeps_the_target_from_opening() {
+    let (disk, _store) = create_store(1);
+    let (disk, (name, offset)) = (disk.copy_disk(), find_record(&disk, 1));
+    let header = offset - offset % 4096;
+    disk.lock_state().unreadable_range = Some((name, header..header + 512));
+    assert!(matches!(open_without_maintenance(&disk), Err(OpenError::Corrupt(_))));
+}
+
+#[test]
+fn a_write_back_error_of_the_last_process_does_not_keep_the_target_from_opening() {
+    let (disk, _store) = create_store(1);
+    let disk = disk.copy_disk();
+    disk.lock_state().has_write_back_error = true;
+    let store = open_without_maintenance(&disk).unwrap();
+    store.commit_entries(REPLICA, Sequence(1));
+    assert_eq!(list_corrupt_ranges(&store, RECORD_BYTES), []);
+}
+
+#[test]
+fn a_verification_finds_an_unreadable_sector_whose_page_is_cached() {
+    // The sector has data, or checksums that are read separately.
+    for (start, distance) in [(0, 20_000), ((2 << 20) - 40_000, -1)] {
+        let (disk, store) = create_store(0);
+        write_range(&store, REPLICA, 1, 0..2 << 20);
+        let (name, offset) = find_record(&disk, 1);
+        let sector = offset.strict_add_signed(distance);
+        let mut state = disk.lock_state();
+        (state.unreadable_range, state.caches_unreadable_range) = (Some((name, sector..sector + 1)), true);
+        drop(state);
+        let versions = VersionSet::from_prefix(Sequence(1));
+        let read =
+            |source| store.read_extents_from(source, REPLICA, &versions, start..start + 40_000, u64::MAX);
+        assert!(read(ReadSource::Cache).is_ok());
+        assert!(matches!(read(ReadSource::Device), Err(StoreError::Corrupt { .. })), "start={start}");
+    }
 }
 
 /// Returns a store whose first record is in a sealed segment that gives `error`.

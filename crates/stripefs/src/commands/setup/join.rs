@@ -210,8 +210,12 @@ fn join_server(mut installation: Installation, settings: ServerSettings, removes
     ensure!(!targets.is_empty(), "--target is missing");
     configuration.validate_settings()?;
     installation.check_address(&address)?;
-    flash_directory.iter().filter(|_| sets_flash).try_for_each(|path| installation.check_new_disk(path))?;
+    let flash_directory = flash_directory.filter(|_| sets_flash);
+    flash_directory.iter().try_for_each(|path| installation.check_new_disk(path))?;
     installation.install(&previous, &targets)?;
+    DiskRecord::update(&installation.directory, |record| {
+        flash_directory.iter().for_each(|path| record.record_directory(path))
+    })?;
     installation.print_next_step("stripefs-server", "server run")
 }
 

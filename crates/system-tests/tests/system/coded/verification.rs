@@ -121,6 +121,19 @@ async fn a_verification_reports_and_repairs_each_kind_of_damage_to_data_or_parit
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_verification_reports_a_corrupt_fragment_that_the_page_cache_hides() {
+    let test = CodedFile::start(6, 1).await;
+    test.write_units(1, 3).await;
+    let fragment = test.find_fragment(2, 1).await;
+    test.get_disk(&fragment.0).set_corrupt_data_cached(true);
+    test.inject_damage(&fragment, Damage::Corrupt);
+    assert_eq!(
+        test.verify_codewords().await.1,
+        [(2, CodewordDefect::MissingFragment(fragment.0.shard))].into()
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_scrub_repairs_parity_that_nothing_reads() {
     let test = CodedFile::start(6, 1).await;
     test.write_units(1, 3).await;
