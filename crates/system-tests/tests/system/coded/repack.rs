@@ -137,13 +137,9 @@ async fn an_old_file_is_repacked_once_unless_its_user_chose_whole_copies() {
     }
 }
 
-/// Returns the distinct sizes that a caching client sees from a dead appender's last record until after the repack.
-async fn list_sizes_after_dead_appender(starts_unfinalized: bool) -> Vec<u64> {
-    let configure = |options: &mut MetadataOptions| {
-        configure_repacks(options);
-        options.starts_unfinalized = starts_unfinalized;
-    };
-    let (mut setup, _) = CodedFile::start_written(Coding::Automatic, configure).await;
+#[tokio::test(start_paused = true)]
+async fn no_cached_size_is_within_the_record_of_a_dead_appender() {
+    let (mut setup, _) = CodedFile::start_written(Coding::Automatic, configure_repacks).await;
     setup.file.set_size(0).await.unwrap();
     for _ in 0..UNIT_COUNT {
         setup.file.append_data(create_data(1, UNIT)).await.unwrap();
@@ -160,17 +156,7 @@ async fn list_sizes_after_dead_appender(starts_unfinalized: bool) -> Vec<u64> {
         sleep_seconds(1).await;
     }
     sizes.dedup();
-    sizes
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_repack_that_completes_an_append_recalls_the_cached_size() {
-    assert_eq!(list_sizes_after_dead_appender(true).await, [SIZE + UNIT, SIZE + UNIT + 5]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_cached_size_is_within_the_record_of_a_dead_appender() {
-    assert_eq!(list_sizes_after_dead_appender(false).await, [SIZE + UNIT + 5]);
+    assert_eq!(sizes, [SIZE + UNIT + 5]);
 }
 
 #[tokio::test(start_paused = true)]

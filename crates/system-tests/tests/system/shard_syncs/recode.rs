@@ -1,6 +1,6 @@
 //! Rebuilds that rewrite a file in place, because no failure domain can take its lost shard.
 
-use stripefs_protocol::metadata::{ArchiveAction, FinalizeUpgrade, Residency};
+use stripefs_protocol::metadata::{ArchiveAction, Residency};
 use stripefs_protocol::storage::{CopyPriority, StorageRequest};
 
 use super::repair_priority::create_released_file;
@@ -11,8 +11,8 @@ const NARROW_BYTES: u64 = UNIT_COUNT * UNIT.div_ceil(3) * 4;
 
 impl Setup {
     /// Returns six servers, on which a file with the default code has a shard each.
-    async fn start_narrow(starts_unfinalized: bool) -> (Self, CodedFile) {
-        let setup = Self::start_with(6, |options| options.starts_unfinalized = starts_unfinalized).await;
+    async fn start_narrow() -> (Self, CodedFile) {
+        let setup = Self::start_with(6, |_| {}).await;
         let file = setup.create_named_file("/file", Coding::Automatic, Placement::default()).await;
         (setup, file)
     }
@@ -41,7 +41,7 @@ impl Setup {
 
 #[tokio::test(start_paused = true)]
 async fn a_recode_keeps_the_objects_the_attributes_the_holes_and_the_archive_copy() {
-    let (setup, file) = Setup::start_narrow(false).await;
+    let (setup, file) = Setup::start_narrow().await;
     file.file.punch_hole(UNIT..2 * UNIT).await.unwrap();
     file.values.lock()[1] = 0;
     let file = setup.seal_file(file).await;
@@ -60,7 +60,7 @@ async fn a_recode_keeps_the_objects_the_attributes_the_holes_and_the_archive_cop
 
 #[tokio::test(start_paused = true)]
 async fn a_recode_ends_and_loses_no_write_although_each_of_its_ranges_keeps_changing() {
-    let (setup, file) = Setup::start_narrow(false).await;
+    let (setup, file) = Setup::start_narrow().await;
     let mut content = file.file.read_at(0, usize::MAX).await.unwrap().to_vec();
     setup.delay_server_fragments(Duration::from_millis(200));
     setup.destroy_servers(&[0]).await;
@@ -82,7 +82,7 @@ async fn a_recode_ends_and_loses_no_write_although_each_of_its_ranges_keeps_chan
 
 #[tokio::test(start_paused = true)]
 async fn readers_and_an_upload_of_a_sealed_file_continue_while_its_codewords_are_freed() {
-    let (setup, file) = Setup::start_narrow(false).await;
+    let (setup, file) = Setup::start_narrow().await;
     let file = setup.seal_file(file).await;
     let (reader, link) = setup.cluster.start_client(WaitPolicy::Timeout);
     reader.enable_cache();
@@ -151,7 +151,7 @@ async fn a_restore_that_cannot_end_does_not_hold_up_the_rebuild_of_new_writes() 
 
 #[tokio::test(start_paused = true)]
 async fn a_recode_survives_a_new_leader_and_the_loss_of_a_further_server() {
-    let (setup, file) = Setup::start_narrow(false).await;
+    let (setup, file) = Setup::start_narrow().await;
     let file = setup.seal_file(file).await;
     setup.delay_server_fragments(Duration::from_secs(2));
     setup.set_state([0], ServerState::Draining).await;
@@ -162,18 +162,4 @@ async fn a_recode_survives_a_new_leader_and_the_loss_of_a_further_server() {
     setup.wait_until_empty(&[0]).await;
     setup.wait_until_redundant().await;
     setup.assert_redundancy(&file, 2..6).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_repack_that_began_as_a_restripe_ends_after_the_finalization() {
-    let (setup, file) = Setup::start_narrow(true).await;
-    let old_objects = setup.list_object_ids(&file).await;
-    setup.delay_server_fragments(Duration::from_secs(10));
-    setup.destroy_servers(&[0]).await;
-    wait_until("the restripe swaps", async || setup.list_object_ids(&file).await != old_objects).await;
-    assert!(setup.client.get_administration().call(FinalizeUpgrade).await.unwrap().is_finalized());
-    assert_eq!(setup.get_status().await.data.running_migration_count, 1);
-    setup.delay_server_fragments(Duration::ZERO);
-    file.write_during(setup.wait_until_redundant()).await;
-    setup.assert_redundancy(&file, 1..6).await;
 }
