@@ -74,9 +74,10 @@ pub fn parse_host_list(text: &str) -> Result<Vec<String>> {
     Ok(hosts)
 }
 
-/// Expands an argument that is a host list. Any other is one name, which may contain any character.
+/// Expands an argument that has any syntax of a host list. Any other is one name, which may contain other characters too.
 pub fn expand_name(name: &str) -> Result<Vec<String>> {
-    if name.contains(['[', ',']) { parse_host_list(name) } else { Ok(vec![name.into()]) }
+    let is_syntax = |character: char| character.is_whitespace() || "[,#\u{feff}".contains(character);
+    if name.contains(is_syntax) { parse_host_list(name) } else { Ok(vec![name.into()]) }
 }
 
 #[cfg(test)]

@@ -250,6 +250,23 @@ fn revoked_credential_is_refused_on_open_connections_and_after_a_restart() {
     assert_eq!(fs::read(machines.get_path("mnt/file")).unwrap(), b"content");
 }
 
+#[test]
+fn revocation_reads_a_host_list_and_reports_a_similar_name_that_keeps_its_access() {
+    let mut machines = Machines::start();
+    machines.start_server(11, &["disk11"]);
+    machines.start_server(12, &["disk12"]);
+    machines.mount();
+    fs::write(machines.get_path("mnt/file"), "content").unwrap();
+    let message = machines.run_failing_command("credential revoke Compute.example.org");
+    assert_contains(&message, r#"keep their access: ["compute"]"#);
+    let output =
+        machines.build_command("credential revoke").args(["a b", "\u{feff}c\r", "compute\r"]).output();
+    let expected_lines =
+        ["Compute.example.org", "a", "b", "c", "compute"].map(|name| format!("revoked: {name}\n"));
+    assert_eq!(crate::fixture::expect_success(output.unwrap()), expected_lines.concat());
+    assert_eq!(fs::read(machines.get_path("mnt/file")).unwrap_err().raw_os_error(), Some(libc::EACCES));
+}
+
 /// A file system that is unmounted when it is dropped.
 struct Disk(PathBuf);
 

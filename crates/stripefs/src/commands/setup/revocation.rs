@@ -1,15 +1,19 @@
 //! `stripefs credential revoke`.
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_client::Administration;
 use stripefs_protocol::metadata::{
-    ClusterStatus, GetCredentialName, ListRevokedNames, ServerState, SetRevocation,
+    ClusterStatus, GetCredentialName, ListClients, ListRevokedNames, ServerState, SetRevocation,
 };
 use stripefs_protocol::timing::{MEMBERSHIP_POLL_INTERVAL, SILENCE_TIMEOUT};
 use stripefs_rpc::{Credential, Lane, TlsTransport, Transport};
 use stripefs_terminal::host_list::expand_name;
-use stripefs_terminal::output::{escape_text, print_json, print_line};
+use stripefs_terminal::output::{escape_text, print_diagnostic, print_json, print_line};
 
 /// Make every node refuse the credentials with these names; without any, list the revoked names
 #[derive(Args)]
@@ -49,21 +53,85 @@ async fn check_names(names: &[String], status: &ClusterStatus, credential: &Cred
     Ok(())
 }
 
+/// Expands the host lists among `arguments`. `credential issue --name` accepts any text, so a known name is literal.
+fn expand_arguments(arguments: &[String], known_names: &BTreeSet<String>) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    for argument in arguments {
+        names.extend(if known_names.contains(argument) {
+            vec![argument.clone()]
+        } else {
+            expand_name(argument)?
+        });
+    }
+    Ok(names)
+}
+
+/// Returns what remains of a name without its case and its domain.
+fn normalize_host(name: &str) -> String {
+    let host =
+        name.split_once('.').filter(|_| name.parse::<IpAddr>().is_err()).map_or(name, |(host, _)| host);
+    host.trim().to_lowercase()
+}
+
+/// Returns the names in use that keep their access, although they resemble one of `unused_names`.
+fn find_similar_names<'a>(
+    unused_names: &[&String],
+    used_names: impl Iterator<Item = &'a String>,
+) -> Vec<&'a String> {
+    let hosts = BTreeSet::from_iter(unused_names.iter().map(|name| normalize_host(name)));
+    used_names.filter(|name| hosts.contains(&normalize_host(name))).collect()
+}
+
+async fn set_revocation(administration: &Administration, names: Vec<String>, is_revoked: bool) -> Result<()> {
+    administration.call(SetRevocation { names, is_revoked }).await?;
+    // Afterwards every node that reaches the leader has the new set.
+    tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL + SILENCE_TIMEOUT).await;
+    Ok(())
+}
+
 impl RevokeArguments {
+    async fn undo_revocation(&self, administration: &Administration) -> Result<()> {
+        let revoked = BTreeSet::from_iter(administration.call(ListRevokedNames).await?);
+        let names = expand_arguments(&self.names, &revoked)?;
+        let other_names = Vec::from_iter(names.iter().filter(|name| !revoked.contains(*name)));
+        if !other_names.is_empty() {
+            print_diagnostic(format_args!("these names were not revoked: {other_names:?}"));
+        }
+        set_revocation(administration, names, false).await
+    }
+
+    /// The cluster does not know which credentials exist, so only the sessions can show a misspelled name.
+    async fn revoke_names(&self, administration: &Administration, credential: &Credential) -> Result<()> {
+        let clients = administration.call(ListClients { sessions: None }).await?;
+        let mut used_names = BTreeSet::from_iter(clients.into_iter().map(|client| client.credential_name));
+        let names = expand_arguments(&self.names, &used_names)?;
+        let status = administration.get_status().await?;
+        check_names(&names, &status, credential).await?;
+        set_revocation(administration, names.clone(), true).await?;
+
+        let unused_names = Vec::from_iter(names.iter().filter(|name| !used_names.contains(*name)));
+        if !unused_names.is_empty() {
+            print_diagnostic(format_args!(
+                "no session has these names, so check their spelling: {unused_names:?}"
+            ));
+        }
+        let servers = status.servers.into_iter().filter(|server| server.state != ServerState::Removed);
+        used_names.extend(servers.map(|server| server.name));
+        let revoked = BTreeSet::from_iter(administration.call(ListRevokedNames).await?);
+        let similar_names = find_similar_names(&unused_names, used_names.difference(&revoked));
+        ensure!(
+            similar_names.is_empty(),
+            "the names are revoked as given, but these differ in case or domain and keep their access: {similar_names:?}"
+        );
+        Ok(())
+    }
+
     pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
-        let mut names = Vec::new();
-        for name in self.names {
-            names.extend(expand_name(&name)?);
-        }
-        if !names.is_empty() {
-            if !self.undo {
-                let credential = selector.load_configuration()?.load_credential()?;
-                check_names(&names, &administration.get_status().await?, &credential).await?;
-            }
-            administration.call(SetRevocation { names, is_revoked: !self.undo }).await?;
-            // Afterwards every node that reaches the leader has the new set.
-            tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL + SILENCE_TIMEOUT).await;
+        if self.undo {
+            self.undo_revocation(&administration).await?;
+        } else if !self.names.is_empty() {
+            self.revoke_names(&administration, &selector.load_configuration()?.load_credential()?).await?;
         }
         let revoked = administration.call(ListRevokedNames).await?;
         if self.json {
