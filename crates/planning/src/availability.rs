@@ -36,6 +36,18 @@ pub fn count_repeated_members(cluster: &ClusterMap, record: &FileRecord) -> u64 
     counts.map(|count| count.saturating_sub(1)).sum()
 }
 
+/// Counts the objects that no index shows as degraded: a move has made its destinations their copies, but only the
+/// activation fills those, and a source is offline.
+pub fn count_stalled_moves(cluster: &ClusterMap, record: &FileRecord) -> u64 {
+    let is_stalled = |object: &&ObjectRecord| {
+        !object.is_activated
+            && !object.is_degraded(record.get_object_copy_count(object))
+            && !object.list_copies().any(|copy| is_offline(cluster, copy.target))
+            && object.list_standbys().any(|source| source.is_leaving() && is_offline(cluster, source.target))
+    };
+    record.objects.iter().filter(is_stalled).count() as u64
+}
+
 /// Counts the degraded objects of a damaged file that lack an intact source, and its degraded groups, whose syncs need
 /// every object.
 pub fn count_unrepairable_objects(cluster: &ClusterMap, record: &FileRecord) -> u64 {

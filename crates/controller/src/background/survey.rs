@@ -17,7 +17,7 @@ use stripefs_controller_state::record::tables::{
 };
 use stripefs_layout::{FileId, ReplicaId, ServerId, TargetId};
 use stripefs_planning::availability::{
-    count_repeated_members, count_unrepairable_objects, is_offline, list_needed_targets,
+    count_repeated_members, count_stalled_moves, count_unrepairable_objects, is_offline, list_needed_targets,
 };
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_protocol::metadata::{DataStatus, MetadataError};
@@ -171,7 +171,8 @@ impl Outage {
         };
         let mut add_file = |file, record: &FileRecord, needed_targets: Vec<TargetId>| {
             let repeated_count = count_repeated_members(cluster, record);
-            survey.degraded_object_count = survey.degraded_object_count.saturating_sub(repeated_count);
+            survey.degraded_object_count = survey.degraded_object_count.saturating_sub(repeated_count)
+                + count_stalled_moves(cluster, record);
             if !needed_targets.is_empty() {
                 survey.unavailable_file_count += 1;
                 survey.unavailable_files.push(file);

@@ -7,7 +7,8 @@ use stripefs_controller_state::command::timeline::Witness;
 use stripefs_controller_state::record::tables::{RESTORE_ANCESTRY, RESTORE_BOUNDS, TargetCounts};
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_protocol::metadata::{
-    DiskEvidence, DiskIdentity, JoinCluster, MetadataError, RegisterServer, Registration, TargetRegistration,
+    DiskEvidence, DiskIdentity, JoinCluster, MetadataError, RegisterServer, Registration, ServerState,
+    TargetRegistration,
 };
 
 use crate::Controller;
@@ -119,11 +120,33 @@ impl Controller {
         Ok(())
     }
 
+    /// Refuses a new spelling of a failure domain, because one rack could then get two copies of an object.
+    fn check_domain_spelling(&self, request: &RegisterServer) -> Result<(), MetadataError> {
+        let (cluster, domain) = (self.cluster.read(), &request.failure_domain);
+        let records = cluster.servers.values().map(|server| &server.record);
+        let mut records = records.filter(|record| record.state != ServerState::Removed);
+        if records.clone().any(|record| record.failure_domain == *domain) {
+            return Ok(());
+        }
+        let lowercase_domain = domain.to_lowercase();
+        let other = records.find(|record| {
+            record.name != request.name && record.failure_domain.to_lowercase() == lowercase_domain
+        });
+        other.map_or(Ok(()), |other| {
+            Err(MetadataError::InvalidRequest(format!(
+                "failure domain {domain:?} differs only in case from {:?} of storage server {:?}; use that spelling, \
+                 or a distinct name",
+                other.failure_domain, other.name
+            )))
+        })
+    }
+
     pub async fn register_server(&self, request: JoinCluster) -> Result<Registration, MetadataError> {
         check_request(&request)?;
         self.check_disk_evidence(&request).await?;
         let JoinCluster { server: request, disks, final_counters, has_pending_targets } = request;
         self.refuse_clone(&request).await?;
+        self.check_domain_spelling(&request)?;
         let list_targets = || request.disks.iter().map(|(identity, _)| self.find_disk(identity));
         let observed_counters =
             list_targets().map(|target| target.map_or(0, |(_, counter)| counter)).collect();

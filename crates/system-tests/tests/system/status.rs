@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use stripefs_client::*;
 use stripefs_engine::Store;
-use stripefs_protocol::metadata::{FilePage, ListUnreadableFiles, UnreadableCause};
+use stripefs_protocol::metadata::{
+    FilePage, ListUnreadableFiles, ServerState, SetServerState, UnreadableCause,
+};
 
 use crate::fixture::*;
 
@@ -49,6 +51,40 @@ async fn the_counts_and_the_list_span_all_pages() {
         }
     }
     assert_eq!(listed, Vec::from_iter(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_stays_degraded_while_a_drain_waits_for_both_of_its_copies() {
+    let cluster = Cluster::start_sized(4, Default::default(), |_, _| {}).await;
+    let client = cluster.start_client(WaitPolicy::Timeout).0;
+    let (administration, file) = (client.get_administration(), open_striped(&client, 1).await);
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    file.close().await.unwrap();
+    cluster.wait_until_quiescent().await;
+    let Ok(StripingReport::File { objects, .. }) = client.get_striping(file.get_id()).await else {
+        panic!("the file has no layout");
+    };
+    let servers = Vec::from_iter(objects[0].replicas.iter().map(|replica| replica.server));
+    servers.iter().for_each(|server| cluster.stop_server(get_address(server.0 as u8 + 1)));
+    sleep_seconds(10).await;
+    administration.call(SetServerState { servers, state: ServerState::Draining }).await.unwrap();
+    sleep_seconds(10).await;
+    let data = administration.get_status().await.unwrap().data;
+    assert_eq!((data.unavailable_file_count, data.degraded_object_count), (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_spelling_of_a_failure_domain_is_refused() {
+    let mut cluster = Cluster::start().await;
+    for (domain, is_accepted) in [("Server-2", false), ("Server-1", true), ("server-2", true)] {
+        let disk = cluster.disks[0].take_snapshot();
+        let result =
+            cluster.try_restart_server(0, disk, |_, options| options.failure_domain = domain.into()).await;
+        assert_eq!(
+            result.map_err(|error| error.contains("only in case")),
+            if is_accepted { Ok(()) } else { Err(true) }
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
