@@ -90,6 +90,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Access times and policies](policies.md)
 - [Archive, release and restore](archive.md)
 - [Import](import.md)
+- [A verified copy is tied to the tier that reads will use](tier-identity.md)
 - [Tier requests follow the tier's rate](tier-rate.md)
 - [Verifying before a release, and restoring fragmented files](release-verification.md)
 

@@ -68,15 +68,22 @@ impl Archive {
         self.tier.write_object(&key, encode_document(&key, &self.id.to_string())).await
     }
 
-    /// Fails unless the tier holds this archive.
-    pub async fn check_marker(&self) -> Result<()> {
+    /// Returns `None` for a marker in cold storage, whose key still identifies the archive.
+    async fn read_marker(&self) -> Result<Option<Bytes>> {
         let key = self.get_marker_key();
-        let Some(marker) = self.tier.read_object(&key, None).await? else {
-            return Err(ArchiveError::Unavailable(format!(
+        match self.tier.read_object(&key, None).await {
+            Ok(None) => Err(ArchiveError::Unavailable(format!(
                 "it lacks {key}; check that every storage server has it mounted, or can reach the bucket"
-            )));
-        };
-        decode_document::<String>(&key, &marker).map(drop)
+            ))),
+            Err(ArchiveError::ColdStorage { .. }) => Ok(None),
+            result => result,
+        }
+    }
+
+    /// Fails unless the tier holds this archive, in a format that this release reads.
+    pub async fn check_marker(&self) -> Result<()> {
+        let Some(marker) = self.read_marker().await? else { return Ok(()) };
+        decode_document::<String>(&self.get_marker_key(), &marker).map(drop)
     }
 
     fn get_abandoned_copies_key(&self) -> String {
@@ -96,8 +103,10 @@ impl Archive {
         }
     }
 
+    /// Precedes every write, deletion and verdict that an object is missing. An unmounted file system, and a bucket
+    /// whose objects were moved, would accept all three.
     pub(crate) async fn check_presence(&self) -> Result<()> {
-        self.tier.check_presence(&self.id.to_string()).await
+        self.read_marker().await.map(drop)
     }
 
     /// Returns the result of `decode` on an object. A failure is reported only the second time, because the
@@ -138,7 +147,6 @@ impl Archive {
         let key = Chunk::new(&self.get_directory(copy.id), copy, index, table).key;
         let stored = encode_blocks(&key, &content);
         drop((parts, content));
-        // A write would create the archive's directory on the disk below an unmounted file system.
         self.check_presence().await?;
         self.tier.write_object(&key, stored).await?;
         Ok(ChunkRun { first: index, count: 1, table })
@@ -173,6 +181,7 @@ impl Archive {
     }
 
     pub async fn list_groups(&self) -> Result<Vec<u64>> {
+        self.check_presence().await?;
         list_subdirectories(&*self.tier, &self.id.to_string(), |name| name.parse().ok()).await
     }
 

@@ -320,3 +320,20 @@ async fn a_complete_backup_is_never_overwritten() {
     assert_eq!(directory.find_highest_id("cluster").await, Ok(Some(backup)));
     assert_eq!(directory.find_highest_id("other").await, Ok(None));
 }
+
+#[tokio::test]
+async fn a_directory_tier_follows_a_change_of_its_symbolic_link() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("link");
+    let set_link = |name| {
+        fs::create_dir(root.path().join(name)).unwrap();
+        _ = fs::remove_file(&path);
+        std::os::unix::fs::symlink(name, &path).unwrap();
+    };
+    set_link("old");
+    let tier = open_tier(&TierLocation::Directory { path: path.clone() }).unwrap();
+    set_link("new");
+    tier.write_object("key", "content".into()).await.unwrap();
+    assert_eq!(fs::read(root.path().join("new/key")).unwrap(), b"content");
+    assert_eq!(tier.read_object("key", None).await, Ok(Some("content".into())));
+}

@@ -242,6 +242,18 @@ pub struct ProbeReplacementTier {
     pub abandoned: AbandonedCopies,
 }
 
+/// Returns those of `copies` whose manifest or chunks `tier` lacks or cannot read. It need not be the configured tier.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindIncompleteCopies {
+    pub tier: TierConfiguration,
+    pub copies: Vec<ArchiveCopyId>,
+}
+
+impl FindIncompleteCopies {
+    /// A server checks all of them at once.
+    pub const MAX_COPY_COUNT: usize = 32;
+}
+
 /// The last `tier configure --abandon-copies`. The new location stores it, because a backup can be older.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AbandonedCopies {

@@ -10,8 +10,8 @@ use stripefs_layout::{
 };
 
 use crate::archive::{
-    AccessTier, ArchiveError, ChunkRun, ListChunks, ListCopies, MapCopy, ProbeReplacementTier, ProbeTier,
-    ReadCopy, UploadChunk, UploadOutcome,
+    AccessTier, ArchiveError, ChunkRun, FindIncompleteCopies, ListChunks, ListCopies, MapCopy,
+    ProbeReplacementTier, ProbeTier, ReadCopy, UploadChunk, UploadOutcome,
 };
 use crate::backing::{Backing, FillObject, FillStatus, MapBacking, MapReplica};
 use crate::backup::{AccessBackups, BackupId, FindNewestBackup};
@@ -89,6 +89,7 @@ define_requests! {
         ListOverwrites => Vec<Overwrite>,
         // From the controller.
         ProbeSource => (),
+        FindIncompleteCopies => Vec<ArchiveCopyId>,
     }
 }
 

@@ -439,6 +439,9 @@ impl Service for StorageServer {
             StorageRequest::ProbeTier(call) => {
                 archive::spawn_call(&self.node, call, responder, archive::probe_tier)
             }
+            StorageRequest::FindIncompleteCopies(call) => {
+                archive::spawn_call(&self.node, call, responder, archive::find_incomplete_copies)
+            }
             StorageRequest::ProbeReplacementTier(call) => {
                 archive::spawn_call(&self.node, call, responder, archive::probe_replacement_tier)
             }

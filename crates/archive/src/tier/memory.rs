@@ -99,7 +99,7 @@ impl MemoryTier {
         change(&mut self.state.lock().objects)
     }
 
-    /// Without the updates of manifests, which their writer reads back.
+    /// Without the marker and the updates of manifests, which writers read.
     pub fn get_read_bytes(&self) -> u64 {
         self.state.lock().read_bytes
     }
@@ -156,7 +156,8 @@ impl Tier for MemoryTier {
             let (object, range) = (state.objects.get(key)?, range.unwrap_or(0..u64::MAX));
             let clamp = |offset: u64| offset.min(object.len() as u64) as usize;
             let data = object.slice(clamp(range.start)..clamp(range.end));
-            state.read_bytes += if key.ends_with("/update") { 0 } else { data.len() as u64 };
+            state.read_bytes +=
+                if key.ends_with("/update") || key.ends_with("/marker") { 0 } else { data.len() as u64 };
             Some(data)
         });
         Box::pin(async move {
@@ -180,10 +181,6 @@ impl Tier for MemoryTier {
             entries.dedup();
             entries
         }))
-    }
-
-    fn check_presence<'a>(&'a self, _: &'a str) -> BoxFuture<'a, Result<()>> {
-        Box::pin(self.run_request(|_| ()))
     }
 
     fn delete_directory<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<()>> {

@@ -1,5 +1,6 @@
 //! The interface to a store of objects, and its implementations.
 
+mod http;
 pub mod keys;
 #[cfg(any(test, feature = "testing"))]
 pub mod memory;
@@ -29,10 +30,6 @@ pub trait Tier: Send + Sync + 'static {
     ) -> BoxFuture<'a, Result<Option<Bytes>>>;
 
     fn list_directory<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<Listing>>;
-
-    /// Fails if objects under `directory` can seem missing although they exist, as on a file system that is
-    /// not mounted, or in a bucket that does not answer.
-    fn check_presence<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<()>>;
 
     /// Deletes everything under `directory`, which need not exist.
     fn delete_directory<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<()>>;

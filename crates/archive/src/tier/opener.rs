@@ -18,7 +18,14 @@ impl TierOpener {
     /// Returns an opener that uses `tier` for every location.
     #[cfg(any(test, feature = "testing"))]
     pub fn from_tier(tier: Arc<dyn Tier>) -> Self {
-        Self(Arc::new(move |_| Ok(tier.clone())))
+        Self::from_function(move |_| tier.clone())
+    }
+
+    #[cfg(any(test, feature = "testing"))]
+    pub fn from_function(
+        select_tier: impl Fn(&TierLocation) -> Arc<dyn Tier> + Send + Sync + 'static,
+    ) -> Self {
+        Self(Arc::new(move |location| Ok(select_tier(location))))
     }
 
     /// May block on a disk.

@@ -14,19 +14,20 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use stripefs_flow::AdaptiveTimeout;
 use stripefs_protocol::archive::{ArchiveError, TierLocation};
 use stripefs_runtime::Runtime;
 use tokio::sync::Semaphore;
 
+use super::http::Connector;
 use super::keys::KeyProvider;
 use super::{Listing, Tier};
 use crate::Result;
 
 /// An S3 request fails once no byte of its response has arrived for this long. Callers repeat it.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(300);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_MESSAGE_LENGTH: usize = 1024;
 const MAX_RETRY_COUNT: usize = 2;
 /// A file system that hangs must not take all blocking threads, which the server's own disks need too.
 const MAX_DIRECTORY_REQUEST_COUNT: usize = 64;
@@ -34,9 +35,11 @@ const MAX_DIRECTORY_REQUEST_COUNT: usize = 64;
 const MAX_S3_REQUEST_COUNT: usize = 512;
 
 struct Bucket {
+    /// Deletes each object with a request of its own.
+    store: Arc<dyn ObjectStore>,
     keys: Arc<KeyProvider>,
     /// Has no timeout of its own, since a response begins only after the whole upload.
-    upload_store: Box<dyn ObjectStore>,
+    upload_store: Arc<dyn ObjectStore>,
     upload_timeout: AdaptiveTimeout,
     lacks_bulk_delete: AtomicBool,
 }
@@ -47,10 +50,12 @@ enum Backend {
 }
 
 struct StoreTier {
-    /// For a bucket, it deletes each object with a request of its own.
-    store: Box<dyn ObjectStore>,
     backend: Backend,
     request_slots: Semaphore,
+}
+
+fn open_directory(path: &std::path::Path) -> object_store::Result<Arc<dyn ObjectStore>> {
+    Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
 }
 
 /// Sends no request, but may block on the file system of a directory or a key file.
@@ -58,9 +63,8 @@ pub fn open_tier(location: &TierLocation) -> Result<Arc<dyn Tier>> {
     let convert_error = |error: object_store::Error| ArchiveError::Unavailable(error.to_string());
     let (endpoint, region, bucket, prefix, keys) = match location {
         TierLocation::Directory { path } => {
-            let store = LocalFileSystem::new_with_prefix(path).map_err(convert_error)?.with_fsync(true);
+            open_directory(path).map_err(convert_error)?;
             return Ok(Arc::new(StoreTier {
-                store: Box::new(store),
                 backend: Backend::Directory(path.clone()),
                 request_slots: Semaphore::new(MAX_DIRECTORY_REQUEST_COUNT),
             }));
@@ -77,10 +81,6 @@ pub fn open_tier(location: &TierLocation) -> Result<Arc<dyn Tier>> {
         ),
     };
     let keys = Arc::new(keys);
-    let options = ClientOptions::new()
-        .with_allow_http(endpoint.starts_with("http://"))
-        .with_connect_timeout(CONNECT_TIMEOUT)
-        .with_timeout_disabled();
     // With a provider and an endpoint, the builder reads no environment and asks no other service.
     let builder = AmazonS3Builder::new()
         .with_credentials(keys.clone())
@@ -88,15 +88,15 @@ pub fn open_tier(location: &TierLocation) -> Result<Arc<dyn Tier>> {
         .with_region(region)
         .with_bucket_name(bucket)
         .with_retry(RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() });
-    let build_store = |builder: AmazonS3Builder| -> Result<Box<dyn ObjectStore>> {
-        Ok(Box::new(PrefixStore::new(builder.build().map_err(convert_error)?, prefix.as_str())))
+    let build_store = |builder: AmazonS3Builder, read_timeout| -> Result<Arc<dyn ObjectStore>> {
+        let store = builder.with_http_connector(Connector { read_timeout }).build().map_err(convert_error)?;
+        Ok(Arc::new(PrefixStore::new(store, prefix.as_str())))
     };
-    let upload_store = build_store(builder.clone().with_client_options(options.clone()))?;
-    let options = options.with_read_timeout(SILENCE_TIMEOUT);
+    let upload_store = build_store(builder.clone(), None)?;
+    let store = build_store(builder.with_disable_bulk_delete(true), Some(SILENCE_TIMEOUT))?;
     let (upload_timeout, lacks_bulk_delete) = Default::default();
     Ok(Arc::new(StoreTier {
-        store: build_store(builder.with_client_options(options).with_disable_bulk_delete(true))?,
-        backend: Backend::Bucket(Bucket { keys, upload_store, upload_timeout, lacks_bulk_delete }),
+        backend: Backend::Bucket(Bucket { store, keys, upload_store, upload_timeout, lacks_bulk_delete }),
         request_slots: Semaphore::new(MAX_S3_REQUEST_COUNT),
     }))
 }
@@ -120,14 +120,14 @@ impl Bucket {
         result.map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?
     }
 
-    /// Services without `DeleteObjects` refuse it in many ways, so any error leads to single deletions by `store`.
-    async fn delete_directory(&self, store: &dyn ObjectStore, directory: &str) -> object_store::Result<()> {
+    /// Services without `DeleteObjects` refuse it in many ways, so any error leads to single deletions.
+    async fn delete_directory(&self, directory: &str) -> object_store::Result<()> {
         if !self.lacks_bulk_delete.load(Ordering::Relaxed)
             && self.run_upload(delete_objects(&*self.upload_store, directory)).await.is_ok()
         {
             return Ok(());
         }
-        let result = delete_objects(store, directory).await;
+        let result = delete_objects(&*self.store, directory).await;
         self.lacks_bulk_delete.store(result.is_ok(), Ordering::Relaxed);
         result
     }
@@ -146,6 +146,18 @@ impl StoreTier {
         })
     }
 
+    /// A store resolves a directory's symbolic links only once, so each request gets its own.
+    async fn get_store(&self) -> Result<Arc<dyn ObjectStore>> {
+        match &self.backend {
+            Backend::Bucket(bucket) => Ok(bucket.store.clone()),
+            Backend::Directory(path) => {
+                let path = path.clone();
+                let result = tokio::task::spawn_blocking(move || open_directory(&path)).await;
+                result.map_err(|error| self.convert_error(error))?.map_err(|error| self.convert_error(error))
+            }
+        }
+    }
+
     fn convert_error(&self, error: impl std::error::Error) -> ArchiveError {
         let mut message = error.to_string();
         // A connection error has its reason only in its last source.
@@ -157,7 +169,7 @@ impl StoreTier {
         if let Backend::Bucket(bucket) = &self.backend {
             message = bucket.keys.prepare_error_message(message);
         }
-        ArchiveError::Unavailable(message.escape_debug().collect())
+        ArchiveError::Unavailable(message.escape_debug().take(MAX_MESSAGE_LENGTH).collect())
     }
 }
 
@@ -182,7 +194,7 @@ impl Tier for StoreTier {
         self.run_request(async move {
             let (path, payload) = (key.into(), data.into());
             let result = match &self.backend {
-                Backend::Directory(_) => self.store.put(&path, payload).await,
+                Backend::Directory(_) => self.get_store().await?.put(&path, payload).await,
                 Backend::Bucket(bucket) => bucket.run_upload(bucket.upload_store.put(&path, payload)).await,
             };
             result.map(drop).map_err(|error| self.convert_error(error))
@@ -195,8 +207,9 @@ impl Tier for StoreTier {
         range: Option<Range<u64>>,
     ) -> BoxFuture<'a, Result<Option<Bytes>>> {
         self.run_request(async move {
+            let store = self.get_store().await?;
             let (path, options) = (Path::from(key), GetOptions::new().with_range(range.clone()));
-            match async { self.store.get_opts(&path, options).await?.bytes().await }.await {
+            match async { store.get_opts(&path, options).await?.bytes().await }.await {
                 Ok(data) => Ok(Some(data)),
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 Err(error) if is_cold_storage_error(&error) => {
@@ -204,9 +217,7 @@ impl Tier for StoreTier {
                 }
                 // A range that starts after the end of the object has no error variant of its own.
                 Err(error) => match range {
-                    Some(range)
-                        if self.store.head(&path).await.is_ok_and(|head| head.size <= range.start) =>
-                    {
+                    Some(range) if store.head(&path).await.is_ok_and(|head| head.size <= range.start) => {
                         Ok(Some(Bytes::new()))
                     }
                     _ => Err(self.convert_error(error)),
@@ -217,7 +228,7 @@ impl Tier for StoreTier {
 
     fn list_directory<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<Listing>> {
         self.run_request(async move {
-            let listing = self.store.list_with_delimiter(Some(&directory.into())).await;
+            let listing = self.get_store().await?.list_with_delimiter(Some(&directory.into())).await;
             let listing = listing.map_err(|error| self.convert_error(error))?;
             let objects = listing.objects.into_iter().map(|object| (object.location, Some(object.size)));
             let entries = listing.common_prefixes.into_iter().map(|path| (path, None)).chain(objects);
@@ -240,26 +251,12 @@ impl Tier for StoreTier {
         })
     }
 
-    fn check_presence<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<()>> {
-        // A missing bucket fails even an empty listing, but looks like a missing object to a read.
-        let Backend::Directory(root) = &self.backend else {
-            return Box::pin(
-                async move { self.list_directory(&format!("{directory}/empty")).await.map(drop) },
-            );
-        };
-        self.run_request(async move {
-            let path = root.join(directory);
-            let result = tokio::fs::metadata(&path).await;
-            result.map(drop).map_err(|error| ArchiveError::Unavailable(format!("{path:?}: {error}")))
-        })
-    }
-
     fn delete_directory<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<()>> {
         self.run_request(async move {
             let root = match &self.backend {
                 Backend::Directory(root) => root,
                 Backend::Bucket(bucket) => {
-                    let result = bucket.delete_directory(&*self.store, directory).await;
+                    let result = bucket.delete_directory(directory).await;
                     return result.map_err(|error| self.convert_error(error));
                 }
             };

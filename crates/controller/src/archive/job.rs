@@ -8,6 +8,7 @@ use futures::future::try_join_all;
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::archive::{AdvanceJob, JobChange};
 use stripefs_controller_state::record::archive::ArchiveJob;
+use stripefs_controller_state::record::tables::TIER;
 use stripefs_controller_state::record::{FileRecord, SealState};
 use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, FileId, MigrationId, ObjectId};
@@ -165,6 +166,22 @@ impl Job {
             .await?)
     }
 
+    /// Applies a `change` that relies on what was read from the tier since it had `tier_revision`.
+    pub(super) async fn apply_verified_change(
+        &self,
+        tier_revision: Option<u64>,
+        change: JobChange,
+    ) -> JobResult {
+        let _guard = self.controller.tier_load.change_lock.read().await;
+        let tier = self.controller.read_state(|view, _| TIER.get_row(view, &()))?;
+        if tier.map(|tier| tier.configuration.revision) != tier_revision {
+            return Err(JobError::Transient(
+                "the tier was configured anew, so the copy is verified again".into(),
+            ));
+        }
+        self.apply_change(change).await
+    }
+
     pub(super) async fn fetch_grant(&self, failures: Vec<RouteFailure>) -> JobResult<LayoutGrant> {
         let request =
             GetLayout { session: None, file: self.file, mode: AccessMode::Read, write_range: None, failures };
@@ -206,12 +223,12 @@ impl Job {
     }
 
     async fn archive_file(&self, description: FileDescription) -> JobResult {
-        let record = self.load_record()?;
+        let (record, tier_revision) = (self.load_record()?, self.controller.get_tier_revision());
         if let Some(copy) = record.get_clean_copy()
             && self.verify_copy(copy).await?.is_none()
         {
             self.controller.update_or_queue_manifest(self.file, Some(description)).await?;
-            return self.apply_change(JobChange::End(MigrationPhase::Finished)).await;
+            return self.apply_verified_change(tier_revision, JobChange::End(MigrationPhase::Finished)).await;
         }
         if record.is_released() {
             // It was truncated. The upload reads through the restore.
@@ -241,6 +258,7 @@ impl Job {
         let Some(copy) = self.find_releasable_copy()? else {
             return self.apply_change(JobChange::End(MigrationPhase::Finished)).await;
         };
+        let tier_revision = self.controller.get_tier_revision();
         if let Some(error) = self.verify_copy(copy).await? {
             return Err(JobError::Aborted(format!("{error}; archive the file again")));
         }
@@ -254,13 +272,16 @@ impl Job {
             let lost_objects =
                 Vec::from_iter(grant.routes.extract_if(.., |route| route.is_lost).map(|route| route.object));
             self.check_appends(&grant, copy.size).await?;
-            self.apply_change(match lost_objects[..] {
-                _ if self.load_record()?.are_frozen_objects_read() => {
-                    JobChange::ReleaseDuringRestripe(copy.id, lost_objects)
-                }
-                [] => JobChange::Release(copy.id),
-                _ => JobChange::ReleaseLostObjects(copy.id, lost_objects),
-            })
+            self.apply_verified_change(
+                tier_revision,
+                match lost_objects[..] {
+                    _ if self.load_record()?.are_frozen_objects_read() => {
+                        JobChange::ReleaseDuringRestripe(copy.id, lost_objects)
+                    }
+                    [] => JobChange::Release(copy.id),
+                    _ => JobChange::ReleaseLostObjects(copy.id, lost_objects),
+                },
+            )
             .await
         })
         .await

@@ -10,6 +10,7 @@ pub mod job;
 pub mod manifests;
 pub mod requests;
 pub mod tier;
+mod tier_move;
 mod transfers;
 pub mod unknown_copies;
 mod upload;
@@ -47,6 +48,8 @@ pub(crate) struct TierLoad {
     uploads: transfers::TransferWindow,
     downloads: transfers::TransferWindow,
     call_timeout: AdaptiveTimeout,
+    /// A change of the tier excludes the commits of jobs, whose checks of a copy hold only for one location.
+    change_lock: tokio::sync::RwLock<()>,
 }
 
 /// Returns the condition that only the success of a call of the same kind ends, and the name of that kind.

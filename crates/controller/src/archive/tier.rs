@@ -81,7 +81,7 @@ impl Controller {
                 && self.read_state(|view, _| HAS_ABANDONED_TIER.get_row(view, &()))?.is_some());
         let generate_id =
             || ArchiveId(u128::from(self.runtime.get_random()) << 64 | u128::from(self.runtime.get_random()));
-        let (revision, archive) = previous.map_or_else(
+        let (revision, archive) = previous.as_ref().map_or_else(
             || (1, generate_id()),
             |TierRecord { configuration, .. }| (configuration.revision + 1, configuration.archive),
         );
@@ -108,16 +108,18 @@ impl Controller {
                 .map(|server| self.probe_server(server, &configuration.location, create_probe(false))),
         )
         .await?;
+        let _guard = self.tier_load.change_lock.write().await;
+        if let Some(previous) = previous.filter(|_| {
+            !abandons_copies && previous_checksum != Some(configuration.location.compute_checksum())
+        }) {
+            self.check_moved_copies(&servers, &previous.configuration, &configuration).await?;
+        }
         let requires_no_copies = writes_marker && !abandons_copies;
         let record = TierRecord { configuration, is_default };
         let command = SetTier { record: record.clone(), requires_no_copies };
         let create_command = if abandons_copies { Command::AbandonCopies } else { Command::SetTier };
         self.propose_command(&create_command(Box::new(command))).await?;
-        // Concurrent changes commit in the order of their revisions, but may arrive here in another.
-        let mut cached = self.tier.lock();
-        if cached.as_ref().is_none_or(|cached| cached.configuration.revision < revision) {
-            *cached = Some(record);
-        }
+        *self.tier.lock() = Some(record);
         Ok(())
     }
 
@@ -129,15 +131,15 @@ impl Controller {
     }
 
     /// `resource` names what `call` checks.
-    pub(crate) async fn probe_server<C: Call<Response = (), Error = StorageError>>(
+    pub(crate) async fn probe_server<C: Call<Error = StorageError>>(
         &self,
         (name, address): &(String, std::net::SocketAddr),
         resource: &(impl std::fmt::Display + Sync),
         call: C,
-    ) -> Result<(), MetadataError> {
+    ) -> Result<C::Response, MetadataError> {
         let reply = self.transport.call(*address, Lane::Control, call);
         let reason = match self.runtime.run_with_timeout(PROBE_TIMEOUT, reply).await {
-            Ok(Ok(())) => return Ok(()),
+            Ok(Ok(response)) => return Ok(response),
             Ok(Err(CallError::Rpc(error))) => return Err(MetadataError::Unavailable(error.to_string())),
             Ok(Err(error)) => error.to_string(),
             Err(error) => error.to_string(),

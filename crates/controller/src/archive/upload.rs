@@ -66,7 +66,8 @@ impl Job {
                 (description.uid, description.gid, description.mode) = (owner.uid, owner.gid, mode);
             }
             let action = TierAction::WriteManifest(copy, description, Box::new(label), chunks.clone());
-            let server = self.controller.choose_server(None);
+            let (server, revision) =
+                (self.controller.choose_server(None), self.controller.get_tier_revision());
             // The rows above are complete, and the label is true, only if the upload still exists.
             self.check_upload(copy)?;
             self.controller.call_tier(server, |tier_revision| AccessTier { tier_revision, action }).await?;
@@ -74,7 +75,7 @@ impl Job {
                 |tier_revision| AccessTier { tier_revision, action: TierAction::CheckCopy(copy.id) };
             let result = self.controller.call_tier(self.controller.choose_server(server), build_call).await;
             self.check_read_back(result, &rewrite_count)?;
-            self.apply_change(JobChange::FinishUpload(copy.id)).await
+            self.apply_verified_change(revision, JobChange::FinishUpload(copy.id)).await
         })
         .await
     }

@@ -8,11 +8,12 @@ use std::any::TypeId;
 use std::sync::Arc;
 
 pub(crate) use cache::ArchiveCache;
+use futures::{StreamExt, stream};
 use stripefs_archive::{COPIES_PER_GROUP, Manifest};
 use stripefs_layout::{ArchiveCopyId, MAX_FILE_SIZE, MAX_STRIPE_SIZE};
 use stripefs_protocol::archive::{
-    AccessTier, ChunkRun, ListChunks, ListCopies, MapCopy, ProbeReplacementTier, ProbeTier, ReadCopy,
-    TierAction, UploadChunk, UploadOutcome,
+    AccessTier, ArchiveError, ChunkRun, FindIncompleteCopies, ListChunks, ListCopies, MapCopy,
+    ProbeReplacementTier, ProbeTier, ReadCopy, TierAction, UploadChunk, UploadOutcome,
 };
 use stripefs_protocol::backup::{AccessBackups, BackupId, FindNewestBackup};
 use stripefs_protocol::storage::{MapResponse, StorageError};
@@ -33,8 +34,12 @@ where
 {
     let (response, shared_node) = (serve(node.clone(), call), node.clone());
     // A probe brings its own configuration.
-    let is_probe =
-        [TypeId::of::<ProbeTier>(), TypeId::of::<ProbeReplacementTier>()].contains(&TypeId::of::<C>());
+    let is_probe = [
+        TypeId::of::<ProbeTier>(),
+        TypeId::of::<ProbeReplacementTier>(),
+        TypeId::of::<FindIncompleteCopies>(),
+    ]
+    .contains(&TypeId::of::<C>());
     node.runtime.spawn(async move {
         let result = if is_probe {
             response.await
@@ -71,6 +76,19 @@ pub(crate) async fn probe_replacement_tier(
 ) -> Result<(), StorageError> {
     node.open_archive(call.tier.clone()).await?.write_abandoned_copies(call.abandoned).await?;
     probe_tier(node, ProbeTier { tier: call.tier, writes_marker: true }).await
+}
+
+pub(crate) async fn find_incomplete_copies(
+    node: Arc<Node>,
+    call: FindIncompleteCopies,
+) -> Result<Vec<ArchiveCopyId>, StorageError> {
+    let archive = &node.open_archive(call.tier).await?;
+    let checks = stream::iter(call.copies).map(|copy| async move {
+        let result = archive.check_copy(copy).await;
+        (!matches!(result, Ok(()) | Err(ArchiveError::ColdStorage { .. }))).then_some(copy)
+    });
+    let results: Vec<_> = checks.buffered(FindIncompleteCopies::MAX_COPY_COUNT).collect().await;
+    Ok(results.into_iter().flatten().collect())
 }
 
 pub(crate) async fn access_tier(node: Arc<Node>, call: AccessTier) -> Result<(), StorageError> {

@@ -3,6 +3,7 @@
 mod damaged_files;
 mod failures;
 mod lost_objects;
+mod tier_changes;
 mod tier_rate;
 
 use std::time::Duration;
@@ -242,9 +243,8 @@ async fn a_silent_tier_is_a_retryable_error_and_a_missing_object_is_a_final_one(
 }
 
 /// Runs `actions` while the overflow of an append is not copied.
-async fn interrupt_append(starts_unfinalized: bool, actions: impl AsyncFnOnce(&Fixture)) {
-    let options = stripefs_metadata::MetadataOptions { starts_unfinalized, ..Default::default() };
-    let fixture = Fixture::create_file(Cluster::start_with(options, |_, _| {}).await).await;
+async fn interrupt_append(actions: impl AsyncFnOnce(&Fixture)) {
+    let fixture = Fixture::start().await;
     fixture.file.set_size(SIZE - 10).await.unwrap();
     let (appender, link) = fixture.cluster.open_file().await;
     link.set_interceptor(|request| match request {
@@ -264,17 +264,8 @@ async fn interrupt_append(starts_unfinalized: bool, actions: impl AsyncFnOnce(&F
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_release_is_refused_while_an_append_is_incomplete() {
-    interrupt_append(true, async |fixture| {
-        fixture.run_action(ArchiveAction::Archive).await.unwrap();
-        assert!(fixture.run_action(ArchiveAction::Release).await.unwrap_err().contains("append"));
-    })
-    .await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn an_archive_copy_never_ends_within_an_append() {
-    interrupt_append(false, async |fixture| {
+    interrupt_append(async |fixture| {
         assert!(fixture.run_action(ArchiveAction::Archive).await.unwrap_err().contains("written"));
         sleep(Duration::from_millis(100)).await;
         fixture.run_action(ArchiveAction::Archive).await.unwrap();

@@ -1,0 +1,72 @@
+//! Checks that a change of the tier's location leaves no copy behind.
+
+use std::net::SocketAddr;
+
+use futures::{StreamExt, stream};
+use stripefs_controller_state::record::tables::ARCHIVE_COPIES;
+use stripefs_layout::ArchiveCopyId;
+use stripefs_protocol::archive::{FindIncompleteCopies, TierConfiguration};
+use stripefs_protocol::metadata::MetadataError;
+
+use crate::Controller;
+
+/// Each server checks one batch at a time.
+const BATCH_SIZE: usize = FindIncompleteCopies::MAX_COPY_COUNT;
+
+type Server = (String, SocketAddr);
+
+impl Controller {
+    /// Fails if `old` has a complete copy that `new` lacks, as a mirror does that was made before the last upload. The
+    /// marker proves nothing then, because it was mirrored too.
+    pub(super) async fn check_moved_copies(
+        &self,
+        servers: &[Server],
+        old: &TierConfiguration,
+        new: &TierConfiguration,
+    ) -> Result<(), MetadataError> {
+        let mut cursor = None;
+        loop {
+            let limit = BATCH_SIZE * servers.len();
+            let rows =
+                self.read_state(|view, _| ARCHIVE_COPIES.scan_rows(view, &(), cursor.as_ref(), limit))?;
+            let Some(&(last, _)) = rows.last() else { return Ok(()) };
+            cursor = Some(last);
+            let checks = servers.iter().zip(rows.chunks(BATCH_SIZE)).map(|(server, rows)| {
+                self.find_omitted_copy(server, old, new, rows.iter().map(|(copy, _)| *copy).collect())
+            });
+            let results: Vec<_> =
+                stream::iter(Vec::from_iter(checks)).buffered(servers.len()).collect().await;
+            for result in results {
+                let Some(omitted) = result? else { continue };
+                let files =
+                    rows.iter().filter(|(copy, _)| *copy == omitted).map(|(_, file)| file.to_string());
+                return Err(MetadataError::InvalidRequest(format!(
+                    "{} lacks copy {omitted} of file {}, which {} has; run `stripefs migration pause --all`, copy the \
+                     remaining objects, and repeat this command",
+                    new.location,
+                    String::from_iter(files),
+                    old.location
+                )));
+            }
+        }
+    }
+
+    async fn find_omitted_copy(
+        &self,
+        server: &Server,
+        old: &TierConfiguration,
+        new: &TierConfiguration,
+        copies: Vec<ArchiveCopyId>,
+    ) -> Result<Option<ArchiveCopyId>, MetadataError> {
+        let find_incomplete = |tier: &TierConfiguration, copies| {
+            self.probe_server(server, &new.location, FindIncompleteCopies { tier: tier.clone(), copies })
+        };
+        let missing = find_incomplete(new, copies).await?;
+        if missing.is_empty() {
+            return Ok(None);
+        }
+        // A copy that is readable in neither location must not keep the others from being read.
+        let Ok(missing_in_both) = find_incomplete(old, missing.clone()).await else { return Ok(None) };
+        Ok(missing.into_iter().find(|copy| !missing_in_both.contains(copy)))
+    }
+}
