@@ -6,6 +6,7 @@ use stripefs_layout::{Epoch, ReplicaId, TargetId};
 
 use super::placement::{Candidates, Load};
 use crate::cluster::{ClusterMap, LINK_FAILURE_TTL_TICKS, SpaceDefect};
+use crate::trust::may_lack_history;
 
 /// When writes would otherwise wait, a failed link is tried again after this many ticks.
 const LINK_RETRY_TICKS: u64 = 20;
@@ -17,6 +18,8 @@ pub struct ObjectFailures {
     pub unreachable: Vec<ReplicaId>,
     /// Must leave for good.
     pub missing: Vec<ReplicaId>,
+    /// On rolled-back disks, but they have shown that they have every acknowledged write.
+    pub proven_replicas: Vec<ReplicaId>,
     /// Full or corrupt: leave for good if another target can take them.
     pub full_or_corrupt_replicas: Vec<ReplicaId>,
     /// The primary's pool is at its limit: members there leave for good if another pool can take them.
@@ -96,11 +99,12 @@ pub fn list_ended_epochs(cluster: &ClusterMap, object: &ObjectRecord) -> Vec<Epo
     list_unfenced_write_sets(cluster, object).filter(has_ended).map(|write_set| write_set.epoch).collect()
 }
 
-/// Returns whether no epoch can be activated, because a write set has only lost or rolled-back disks.
+/// Returns whether no epoch can be activated, because each disk of a write set is lost, or was found to lack its history.
 pub fn is_object_lost(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
     list_unfenced_write_sets(cluster, object).any(|write_set| {
         object.list_replicas(write_set).all(|member| {
-            cluster.is_lost(member.target) || !cluster.is_reliable(member.target, write_set.epoch)
+            cluster.is_lost(member.target)
+                || (object.is_lost() && may_lack_history(cluster, object, write_set, member))
         })
     })
 }
@@ -124,7 +128,8 @@ impl FailoverPlanner<'_> {
             failures.ended_epochs.contains(&write_set.epoch)
                 || object.list_replicas(write_set).any(|replica| {
                     cluster.is_reachable(replica.target)
-                        && cluster.is_reliable(replica.target, write_set.epoch)
+                        && (cluster.is_reliable(replica.target, write_set.epoch)
+                            || failures.proven_replicas.contains(&replica.id))
                         && (write_set.is_read_only() || !failures.missing.contains(&replica.id))
                 })
         });
@@ -203,7 +208,12 @@ impl FailoverPlanner<'_> {
     }
 
     fn has_whole_history(&self, draft: &Draft) -> bool {
-        draft.kept.iter().any(|replica| self.cluster.is_complete(draft.object, replica))
+        draft.kept.iter().any(|replica| self.is_complete(draft, replica))
+    }
+
+    fn is_complete(&self, draft: &Draft, replica: &Replica) -> bool {
+        self.cluster.is_complete(draft.object, replica)
+            || draft.failures.proven_replicas.contains(&replica.id)
     }
 
     /// Returns whether a read-only `draft` is useful. Later epochs must fence it, so a copy that is still catching up
@@ -402,7 +412,7 @@ impl FailoverPlanner<'_> {
         let object = draft.object;
         let (index, _) = draft.kept.iter().enumerate().min_by_key(|(_, replica)| {
             let is_primary = replica.id == object.get_primary().id;
-            let is_complete = self.cluster.is_complete(object, replica);
+            let is_complete = self.is_complete(draft, replica);
             (!is_complete, replica.is_replacement, is_primary == draft.failures.needs_other_primary)
         })?;
         draft.kept[..=index].rotate_right(1);

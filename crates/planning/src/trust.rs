@@ -1,7 +1,7 @@
 //! How far an object may rely on the disk of each copy after that disk's server has registered again.
 
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica, TargetCheck, WriteSet};
-use stripefs_layout::{Epoch, ReplicaId, TargetId};
+use stripefs_layout::{Epoch, Generation, ReplicaId, TargetId};
 use stripefs_protocol::metadata::ServerState;
 use stripefs_protocol::object::DiskTrust;
 
@@ -36,6 +36,34 @@ pub fn assess_disk(
     } else {
         DiskTrust::Full
     }
+}
+
+/// Returns the generation with which a replica on the rolled-back `target` has every acknowledged write of its object.
+/// There is none if the file could be written when that disk last registered without proof.
+pub fn find_sufficient_generation(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    seal_end: Epoch,
+    target: TargetId,
+) -> Option<Generation> {
+    let target = cluster.get_target(target);
+    let has_no_later_write = seal_end >= target.record.rollback_epoch.max(target.lineage.unproven_epoch);
+    has_no_later_write.then_some(record.confirmed_generation)
+}
+
+/// Returns whether only its disk can tell if `member` is able to fence `write_set`: that disk was rolled back, or may
+/// have lost the replica's creation unnoticed, and no epoch has been activated with its process.
+pub fn may_lack_history(
+    cluster: &ClusterMap,
+    object: &ObjectRecord,
+    write_set: &WriteSet,
+    member: &Replica,
+) -> bool {
+    !cluster.is_reliable(member.target, write_set.epoch)
+        || (is_unproven(cluster, member.target, write_set)
+            && !member.is_new
+            && !object.is_activated
+            && cluster.get_registration(member.target) <= object.get_epoch())
 }
 
 /// Returns whether an activation can fence `write_set` with only the members that `is_present` selects.

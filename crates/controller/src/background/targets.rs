@@ -227,11 +227,12 @@ fn needs_evacuation(cluster: &ClusterMap, counters: &Counters, target: TargetId)
 }
 
 /// Gives each write set with a rolled-back target a new epoch, whose activation finds out what it lacks, and
-/// each shard there a sync.
+/// each shard there a sync. A lost object can get neither, and its file has outstanding work anyway.
 async fn check_rollback(controller: &Arc<Controller>, target: TargetId) -> Result<(), MetadataError> {
     let rollback_epoch = controller.cluster.read().get_target(target).record.rollback_epoch;
     let select_file = move |view: &dyn View, &(_, (file, replica)): &(TargetId, (_, _)), _: &()| {
         let record = FILES.get_row(view, &file)?;
+        let record = record.filter(|record| !record.objects.iter().any(|object| object.is_lost()));
         let mut objects = record.iter().flat_map(|record| &record.objects);
         let mut shards = record.iter().flat_map(|record| record.list_live_shards());
         let is_affected = objects

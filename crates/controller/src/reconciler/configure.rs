@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use stripefs_controller_state::command::object::ObjectChange;
-use stripefs_controller_state::record::{FileRecord, LayoutSummary, ObjectRecord, SealState, WriteSet};
+use stripefs_controller_state::record::{
+    FileRecord, LayoutSummary, ObjectRecord, Replica, SealState, WriteSet,
+};
 use stripefs_layout::{BootTime, Epoch, FileId, Generation, ReplicaId};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::trust::assess_disk;
@@ -17,6 +19,7 @@ use stripefs_protocol::storage::{Configure, CopyPriority, ObjectStatus};
 
 use self::saved_history::{HistoryState, send_configure};
 use super::fill::describe_backing;
+use super::survivors::SurvivorChecks;
 use super::{Backoff, CallResult, Event, ObjectTracker, Reconciler, Step, WorkKind};
 use crate::Controller;
 use crate::routes::describe_groups;
@@ -76,18 +79,29 @@ impl ConfigureState {
     }
 }
 
-fn assess_disks(step: &Step, object: &ObjectRecord, prior: &WriteSet) -> Vec<DiskTrust> {
+fn assess_disks(
+    step: &Step,
+    object: &ObjectRecord,
+    prior: &WriteSet,
+    survivors: &SurvivorChecks,
+) -> Vec<DiskTrust> {
     #[cfg(feature = "fault-injection")]
     if step.options.rollback_defect == Some(crate::RollbackDefect::TrustRestartedDisk) {
         return vec![DiskTrust::Full; prior.members.len()];
     }
-    object
-        .list_replicas(prior)
-        .map(|member| assess_disk(step.cluster, step.record, step.seal_end, prior, member))
-        .collect()
+    let assess_member = |member: &Replica| {
+        let is_rolled_back = !step.cluster.is_reliable(member.target, prior.epoch);
+        let proven_trust = survivors.find_proven_trust(member.id).filter(|_| is_rolled_back);
+        proven_trust.unwrap_or_else(|| assess_disk(step.cluster, step.record, step.seal_end, prior, member))
+    };
+    object.list_replicas(prior).map(assess_member).collect()
 }
 
-fn build_configuration(step: &Step, object: &ObjectRecord) -> ObjectConfiguration {
+fn build_configuration(
+    step: &Step,
+    object: &ObjectRecord,
+    survivors: &SurvivorChecks,
+) -> ObjectConfiguration {
     let list_members = |write_set: &WriteSet| {
         let replicas = object.list_replicas(write_set);
         replicas
@@ -103,7 +117,7 @@ fn build_configuration(step: &Step, object: &ObjectRecord) -> ObjectConfiguratio
             .map(|prior| PriorWriteSet {
                 epoch: prior.epoch,
                 members: list_members(prior),
-                trust: assess_disks(step, object, prior),
+                trust: assess_disks(step, object, prior, survivors),
                 is_read_only: prior.is_read_only(),
             })
             .collect(),
@@ -185,7 +199,7 @@ impl Reconciler {
                 let backing = describe_backing(step, object);
                 let server_name = step.cluster.get_server(object.get_primary().target).record.name.clone();
                 let mut call = Configure {
-                    configuration: build_configuration(step, object),
+                    configuration: build_configuration(step, object, &tracker.survivors),
                     backing,
                     groups: describe_groups(step.cluster, record),
                     generation_changes: record.list_generation_changes(object),

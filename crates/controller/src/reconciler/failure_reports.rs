@@ -88,6 +88,10 @@ impl FailureReports {
         self.entries.is_empty()
     }
 
+    pub fn has_missing_replica(&self) -> bool {
+        self.entries.iter().any(|entry| entry.kind == FailureKind::Missing)
+    }
+
     pub fn record_activation(&mut self) {
         self.backoff = Backoff::default();
     }
@@ -274,6 +278,10 @@ impl Reconciler {
                 continue;
             }
             let tracker = self.objects.entry(object.id).or_default();
+            if tracker.survivors.awaits_answer {
+                (tracker.is_epoch_pending, step.is_unsettled) = (true, true);
+                continue;
+            }
             let failures = ObjectFailures {
                 stored_bytes: self.space.sizes.get_required_bytes(record, object),
                 ..collect_failures(step, object, tracker, self.avoided_server)
@@ -422,6 +430,7 @@ fn collect_failures(
             }
         }
     }
+    tracker.survivors.add_answers(&mut failures);
     failures.full_or_corrupt_replicas.extend(
         find_domain_conflict(cluster, object).filter(|_| failures.full_or_corrupt_replicas.is_empty()),
     );

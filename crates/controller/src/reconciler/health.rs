@@ -5,14 +5,13 @@ use stripefs_controller_state::command::object::ObjectChange;
 use stripefs_controller_state::command::shard::ShardChange;
 use stripefs_controller_state::record::{ObjectHealth, ObjectRecord, Replica};
 use stripefs_planning::cluster::ClusterMap;
-use stripefs_planning::failover::is_object_lost;
 
 use super::catch_up::CopyState;
 use super::{ObjectTracker, Reconciler, Step};
 use crate::routes::VERSION_4_UNREADABLE_RANGE;
 
 fn assess_health(cluster: &ClusterMap, object: &ObjectRecord, tracker: &ObjectTracker) -> ObjectHealth {
-    if is_object_lost(cluster, object) {
+    if tracker.survivors.is_history_lost {
         return ObjectHealth::Lost;
     }
     let primary = object.get_primary();

@@ -35,6 +35,7 @@ mod shard_plans;
 mod shard_sync;
 mod space;
 mod step;
+mod survivors;
 mod task;
 #[cfg(test)]
 mod tests;
@@ -87,6 +88,11 @@ enum Event {
     SurvivorSize {
         object: ObjectId,
         stored_bytes: Option<u64>,
+    },
+    History {
+        object: ObjectId,
+        query: survivors::HistoryQuery,
+        has_history: Option<bool>,
     },
     DamageProbe {
         object: ObjectId,
@@ -147,6 +153,7 @@ struct ObjectTracker {
     fill: fill::FillState,
     recode: recode::ObjectRecode,
     survivor_query: Option<replacement_size::SurvivorQuery>,
+    survivors: survivors::SurvivorChecks,
     /// Its next epoch waits for the slots of [`WorkKind::Configuration`], or for `survivor_query`.
     is_epoch_pending: bool,
     /// A command that starts another epoch is planned or in flight.
@@ -239,6 +246,7 @@ impl Reconciler {
     /// Computes the outputs of `step` from its inputs.
     fn plan_step(&mut self, step: &mut Step) {
         self.generation.seal_time = None;
+        self.check_survivors(step);
         self.update_committed_generation(step);
         self.generation.barriers.extend_pause(step.generation_hold_end);
         if !self.is_proposing && step.is_due(self.proposal_backoff.next_attempt) {
@@ -317,6 +325,11 @@ impl Reconciler {
                 }
             }
             Event::SurvivorSize { object, stored_bytes } => self.handle_survivor_size(object, stored_bytes),
+            Event::History { object, query, has_history } => {
+                if let Some(tracker) = self.objects.get_mut(&object) {
+                    tracker.survivors.record_answer(query, has_history, now);
+                }
+            }
             Event::DamageProbe { object, range, is_intact } => {
                 if let Some(tracker) = self.objects.get_mut(&object) {
                     tracker.damage.record_probe(range, is_intact);

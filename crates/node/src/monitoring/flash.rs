@@ -1,5 +1,7 @@
 //! Presents the targets' journals on flash.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 use stripefs_protocol::flash::{FlashState, FlashStatus};
 use stripefs_protocol::metadata::ClusterStatus;
@@ -20,12 +22,16 @@ pub struct FlashSummary {
 }
 
 impl FlashSummary {
-    /// Returns `None` if no target has a flash directory.
-    pub fn sum_reports(reports: &[ReportTargets]) -> Option<Self> {
+    /// Returns `None` if no target has a flash directory. The last report of a server that is down makes none active.
+    pub fn sum_reports(status: &ClusterStatus, reports: &[ReportTargets]) -> Option<Self> {
+        let up_servers =
+            BTreeSet::from_iter(status.servers.iter().filter(|server| server.is_up).map(|server| server.id));
+        let targets =
+            reports.iter().flat_map(|report| report.flash.iter().map(|(_, flash)| (report.server, flash)));
         let mut sum = Self::default();
-        for (_, flash) in reports.iter().flat_map(|report| &report.flash) {
+        for (server, flash) in targets {
             sum.target_count += 1;
-            if flash.state == FlashState::Active {
+            if flash.state == FlashState::Active && up_servers.contains(&server) {
                 sum.active_target_count += 1;
                 sum.capacity_bytes = sum.capacity_bytes.saturating_add(flash.capacity_bytes);
                 sum.pending_bytes = sum.pending_bytes.saturating_add(flash.pending_bytes);
@@ -64,4 +70,29 @@ pub(super) fn add_flash_metrics(scrape: &Scrape, server: &StorageServer) {
     let sum_bytes = |get_bytes: fn(&FlashStatus) -> u64| targets.iter().map(|(_, flash)| get_bytes(flash) as f64).sum();
     let bytes = [(["flash"], sum_bytes(|flash| flash.written_bytes)), (["disk"], sum_bytes(|flash| flash.bypassed_bytes))];
     scrape.add_counters("stripefs_storage_flash_log_bytes_total", "Bytes of the logs that have a journal, by the device that confirmed them.", ["device"], bytes);
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_layout::{ServerId, TargetId};
+
+    use super::*;
+    use crate::monitoring::testing::create_status;
+
+    #[test]
+    fn the_flash_of_a_server_that_is_down_is_not_active() {
+        let mut status = create_status(2);
+        status.servers[1].is_up = false;
+        let reports = [0, 1].map(|index| ReportTargets {
+            server: ServerId(index),
+            flash: vec![(
+                TargetId(index),
+                FlashStatus { state: FlashState::Active, ..FlashStatus::default() },
+            )],
+            period: Default::default(),
+            unverified_ages: Vec::new(),
+        });
+        let summary = FlashSummary::sum_reports(&status, &reports).unwrap();
+        assert_eq!((summary.active_target_count, summary.target_count), (1, 2));
+    }
 }

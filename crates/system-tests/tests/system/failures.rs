@@ -5,6 +5,7 @@ mod lost_history;
 mod object_health;
 mod power_loss;
 mod read_only_write_sets;
+mod rollbacks;
 
 use std::time::Duration;
 

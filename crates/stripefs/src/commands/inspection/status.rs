@@ -189,7 +189,7 @@ impl Overview {
             "age_seconds": data.age.as_secs(),
             "scrub_period_seconds": data.period.as_secs(),
         })));
-        document["flash"] = json!(FlashSummary::sum_reports(&self.target_reports));
+        document["flash"] = json!(FlashSummary::sum_reports(&self.status, &self.target_reports));
         document["pending_upgrade_step"] = json!(self.upgrade_step);
         document["throughput"] = convert_rate(&self.client_rate);
         document["throughput"]["copied_bytes_per_second"] = self.compute_copy_rate().into();
@@ -241,7 +241,7 @@ impl Overview {
         lines.extend(
             oldest.map(|data| format!("scrub: the oldest unverified data is on {}", data.format_text())),
         );
-        lines.extend(FlashSummary::sum_reports(&self.target_reports).map(|sum| sum.format_text()));
+        lines.extend(FlashSummary::sum_reports(status, &self.target_reports).map(|sum| sum.format_text()));
         lines.extend(status.tier.iter().map(|TierStatus { location, totals, .. }| {
             format!(
                 "archive: {} files archived, {} released ({}), in {}",
