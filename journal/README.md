@@ -10,6 +10,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Reads without a spare failure domain](no-spare-domain.md)
 - [A damaged tail entry on a new member](damaged-tail.md)
 - [State that went back in time, or exists twice](old-state.md)
+- [When every copy is on a rolled-back disk](rolled-back-disks.md)
 - [Changes that outlive their caller](late-writes.md)
 - [A planned stop of a storage server](planned-stop.md)
 - [Counting what an outage affects](outage-status.md)
