@@ -11,6 +11,7 @@ use crate::manifest::{create_corruption_error, decode_document, encode_document}
 use crate::{Result, Tier};
 
 /// Its checksum covers only this part of its key, so a backup can be moved.
+const CLAIM_PREFIX: &str = "claim-";
 const MANIFEST_NAME: &str = "backup-manifest";
 
 /// One backup's directory.
@@ -128,6 +129,17 @@ impl BackupDirectory {
             }
         }
         Ok(None)
+    }
+
+    /// Fails if another cluster writes a backup with the same ID. Each lists after its own write, so at most one succeeds.
+    pub async fn claim_backup(&self, backup: BackupId, cluster_id: &str) -> Result<()> {
+        let (backup, own_name) = (self.get_backup(backup), format!("{CLAIM_PREFIX}{cluster_id}"));
+        self.tier.write_object(&backup.get_key(&own_name), Bytes::new()).await?;
+        let entries = self.tier.list_directory(&backup.directory).await?;
+        match entries.iter().any(|(name, _)| name.starts_with(CLAIM_PREFIX) && *name != own_name) {
+            true => Err(backup.create_conflict_error()),
+            false => Ok(()),
+        }
     }
 
     /// Never overwrites a complete backup.

@@ -87,6 +87,13 @@ impl Archive {
         Ok(updates)
     }
 
+    /// Tells a copy that has lost its manifest from an unfinished upload. A release leaves an update, and one without
+    /// any chunk beside it has outlasted the copy's deletion.
+    pub async fn was_copy_complete(&self, copy: ArchiveCopyId) -> Result<bool> {
+        let entries = self.tier.list_directory(&self.get_directory(copy)).await?;
+        Ok(entries.iter().any(|(_, size)| size.is_some()) && !self.list_updates(copy).await?.is_empty())
+    }
+
     /// Also returns the label of each readable update, and the error of an unreadable one.
     pub async fn open_copy_with_readable_updates(
         &self,
@@ -142,7 +149,7 @@ impl Archive {
         Ok(())
     }
 
-    /// Writes nothing if the manifest itself has the label of `update`.
+    /// Writes nothing if the manifest itself has the label of `update`. Only a leader of version 5 asks for this.
     pub async fn update_label(&self, copy: ArchiveCopyId, update: ManifestUpdate) -> Result<()> {
         if self.open_copy(copy).await?.get_manifest().label == update.label {
             return Ok(());

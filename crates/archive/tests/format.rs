@@ -337,3 +337,15 @@ async fn a_directory_tier_follows_a_change_of_its_symbolic_link() {
     assert_eq!(fs::read(root.path().join("new/key")).unwrap(), b"content");
     assert_eq!(tier.read_object("key", None).await, Ok(Some("content".into())));
 }
+
+#[tokio::test]
+async fn two_clusters_cannot_claim_one_backup() {
+    let root = tempfile::tempdir().unwrap();
+    let tier = open_tier(&TierLocation::Directory { path: root.path().into() }).unwrap();
+    let (directory, backup) = (BackupDirectory::new(tier, String::new()), BackupId(7));
+    for _ in 0..2 {
+        directory.claim_backup(backup, "first").await.unwrap();
+    }
+    let expected = ArchiveError::BackupExists { directory: backup.to_string() };
+    assert_eq!(directory.claim_backup(backup, "second").await, Err(expected));
+}

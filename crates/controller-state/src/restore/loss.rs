@@ -29,7 +29,7 @@ impl TierLoss {
     pub(super) fn can_hide_copy(&self, record: &FileRecord, evidence: &FileEvidence) -> bool {
         let newest_copy = evidence.copies.last().map(|copy| copy.id).unwrap_or_default();
         let is_abandoned = |copy| newest_copy < copy && copy <= self.last_abandoned_copy;
-        // The upload of a file's next copy ends with the deletion of the previous one.
+        // A file is released only after the deletion of its previous copy.
         newest_copy < self.last_hidden_copy
             || record.get_backing_copy().is_some_and(is_abandoned)
             || (self.has_unassigned_copy && evidence.copies.is_empty())

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::archive::{AdvanceJob, JobChange};
 use stripefs_controller_state::record::archive::ArchiveJob;
-use stripefs_controller_state::record::tables::TIER;
+use stripefs_controller_state::record::tables::{FILE_UNREFERENCED_COPIES, RETIRED_COPIES, TIER};
 use stripefs_controller_state::record::{FileRecord, SealState};
 use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, FileId, MigrationId, ObjectId};
@@ -258,11 +258,12 @@ impl Job {
         let Some(copy) = self.find_releasable_copy()? else {
             return self.apply_change(JobChange::End(MigrationPhase::Finished)).await;
         };
+        self.wait_for_replaced_copies().await?;
         let tier_revision = self.controller.get_tier_revision();
         if let Some(error) = self.verify_copy(copy).await? {
             return Err(JobError::Aborted(format!("{error}; archive the file again")));
         }
-        // The release deletes the objects' labels.
+        // The release deletes the objects' labels. The update also shows a restore that the copy was complete.
         self.controller.update_or_queue_manifest(self.file, None).await?;
         self.retry_step(|| async {
             self.find_releasable_copy()?;
@@ -283,6 +284,30 @@ impl Job {
                 },
             )
             .await
+        })
+        .await
+    }
+
+    /// A metadata restore that cannot read the new copy would take a replaced one for the released file's content.
+    async fn wait_for_replaced_copies(&self) -> JobResult {
+        let has_retired_copy = || {
+            self.controller.read_state(|view, _| {
+                let mut has_copy = false;
+                for ((_, copy), ()) in
+                    FILE_UNREFERENCED_COPIES.scan_rows(view, &self.file, None, usize::MAX)?
+                {
+                    has_copy |= RETIRED_COPIES.get_row(view, &copy)?.is_some();
+                }
+                Ok(has_copy)
+            })
+        };
+        self.retry_step(|| async {
+            match has_retired_copy()? {
+                true => {
+                    Err(JobError::Transient("the file's replaced archive copy is not deleted yet".into()))
+                }
+                false => Ok(()),
+            }
         })
         .await
     }

@@ -10,7 +10,7 @@ use stripefs_controller_state::record::tables::{
     ARCHIVE_COPIES, Counters, FILES, MANIFEST_BACKFILL_CURSOR, MANIFEST_CHANGE_COUNT, PENDING_MANIFESTS,
 };
 use stripefs_controller_state::record::{FileOwner, FileRecord};
-use stripefs_layout::{ArchiveCopyId, FileId};
+use stripefs_layout::FileId;
 use stripefs_protocol::archive::{AccessTier, FileDescription, ManifestUpdate, MapCopy, TierAction};
 use stripefs_protocol::metadata::MetadataError;
 
@@ -29,8 +29,6 @@ pub async fn update_queued_manifests(controller: Arc<Controller>) {
         _ = runtime.run_with_timeout(RETRY_DELAY, controller.manifest_queue_change.notified()).await;
     }
 }
-
-type ActionBuilder = fn(ArchiveCopyId, Box<ManifestUpdate>) -> TierAction;
 
 impl Controller {
     async fn change_manifest_queue(&self, change: ManifestQueueChange) -> Result<(), MetadataError> {
@@ -83,8 +81,7 @@ impl Controller {
     /// Returns false while an upload may yet write a manifest without the change.
     async fn process_pending_manifest(&self, file: FileId, pending: &PendingManifest) -> JobResult<bool> {
         let Some(record) = self.read_state(|view, _| FILES.get_row(view, &file))? else { return Ok(true) };
-        let update =
-            self.update_manifest(file, pending.description.as_ref(), TierAction::UpdateManifest).await;
+        let update = self.update_manifest(file, pending.description.as_ref()).await;
         update.and(self.measure_truncated_backing(file, &record).await)?;
         Ok(record.archive.upload.is_none())
     }
@@ -128,20 +125,15 @@ impl Controller {
         if description.is_some() {
             // This replaces a queued path, and gives the new one a higher version.
             self.change_manifest_queue(ManifestQueueChange::Add(file, description.clone())).await?;
-            _ = self.update_manifest(file, description.as_ref(), TierAction::UpdateManifest).await;
-        } else if self.update_manifest(file, None, TierAction::UpdateLabel).await.is_err() {
+            _ = self.update_manifest(file, description.as_ref()).await;
+        } else if self.update_manifest(file, None).await.is_err() {
             self.change_manifest_queue(ManifestQueueChange::Add(file, None)).await?;
         }
         Ok(())
     }
 
     /// `description` is that of an `archive` request, which alone changes the path.
-    async fn update_manifest(
-        &self,
-        file: FileId,
-        description: Option<&FileDescription>,
-        build_action: ActionBuilder,
-    ) -> JobResult {
+    async fn update_manifest(&self, file: FileId, description: Option<&FileDescription>) -> JobResult {
         let (rows, version) = self.read_state(|view, Counters { last_epoch, .. }| {
             let version = (last_epoch, MANIFEST_CHANGE_COUNT.get_row(view, &())?.unwrap_or(0));
             Ok((FILES.get_row(view, &file)?.zip((self.get_owner)(view, file)?), version))
@@ -159,7 +151,7 @@ impl Controller {
             version,
             path_version: version,
         };
-        let action = build_action(stored.copy.id, Box::new(update));
+        let action = TierAction::UpdateManifest(stored.copy.id, Box::new(update));
         let reply =
             self.call_tier(self.choose_server(None), |tier_revision| AccessTier { tier_revision, action });
         separate_damage(reply.await)?.map_err(|error| JobError::Aborted(error.to_string()))

@@ -81,7 +81,7 @@ async fn describe_copy(
     match (&error, file) {
         (ArchiveError::Unavailable(_), _) => return Err(error.into()),
         (_, Some(file)) => report_warning(format!("{error}; file {file} keeps the copy")),
-        (ArchiveError::Missing { .. }, None) => return Ok(None),
+        (ArchiveError::Missing { .. }, None) if !archive.was_copy_complete(id).await? => return Ok(None),
         (_, None) => report_warning(format!("{error}; the copy stays in the tier without a file")),
     }
     Ok(Some((

@@ -10,13 +10,19 @@ use tokio::task::block_in_place;
 
 use super::metadata_restore::RestoreOptions;
 
+/// Stands for a location that only a checksum records. No marker is there, so nothing uses it, and a repeated restore
+/// asks for the true one.
+const UNKNOWN_TIER_PATH: &str = "/(lost)";
+
 /// Returns the tier of the backup, with its access keys unless another option makes them needless.
 pub(super) fn load_backup_tier(
     restore: &Restore,
     options: &RestoreOptions,
 ) -> Result<Option<TierConfiguration>> {
     let mut tier = restore.get_tier()?;
+    // A key file in the backup is the servers' own, and this machine's serves only for the listing.
     if let (Some(tier), Some(given @ TierLocation::S3WithKeyFile { .. })) = (&mut tier, &options.tier)
+        && matches!(tier.location, TierLocation::S3 { .. })
         && given.compute_checksum() == tier.location.compute_checksum()
     {
         tier.location = given.clone();
@@ -44,16 +50,17 @@ fn select_tier(
     let Some(last_used) = last_used.filter(|tier| Some(tier.revision) > backup_revision) else {
         return Ok(backup_tier);
     };
+    let unknown_location = TierLocation::Directory { path: UNKNOWN_TIER_PATH.into() };
     let backup_location = backup_tier.as_ref().map(|tier| &tier.location);
     let mut candidates = options.tier.iter().chain(backup_location).chain([&options.source]);
     let location = candidates.find(|location| location.compute_checksum() == last_used.location_checksum);
     let location = match location.or(options.tier.as_ref()) {
-        None if options.is_tier_lost => backup_location,
+        None if options.is_tier_lost => &unknown_location,
         None => bail!("the archive tier got another location after this backup; name it with --tier"),
-        location => location,
+        Some(location) => location,
     };
     let TierIdentity { revision, archive, .. } = last_used;
-    Ok(location.cloned().map(|location| TierConfiguration { revision, archive, location }))
+    Ok(Some(TierConfiguration { revision, archive, location: location.clone() }))
 }
 
 /// For a tier that neither the backup nor a disk records, as before format version 4. Clusters can share a tier, and
@@ -93,10 +100,20 @@ pub(super) async fn restore_tier(
         };
         tier = Some(discover_tier(location, cluster_id).await.with_context(describe_failure)?);
     }
-    let Some(tier) = tier else {
+    let Some(mut tier) = tier else {
         print_diagnostic("the restored cluster has no archive tier");
         return Ok(restore);
     };
+    // Only a directory can be another path to the same tier.
+    match &options.tier {
+        Some(given) if given.compute_checksum() == tier.location.compute_checksum() => {}
+        Some(given @ TierLocation::Directory { .. }) => print_diagnostic(format_args!(
+            "if the tier has moved to {given}, run `stripefs tier configure` once the cluster is up"
+        )),
+        Some(given) => (tier.revision, tier.location) = (tier.revision + 1, given.clone()),
+        None => {}
+    }
+    print_diagnostic(format_args!("the restored cluster's archive tier is {}", tier.location));
     block_in_place(|| restore.set_tier(tier.clone()))?;
     if options.is_tier_lost {
         return Ok(restore);

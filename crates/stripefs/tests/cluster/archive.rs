@@ -227,7 +227,10 @@ fn reads_wait_for_an_unmounted_directory() {
     cluster.run_failing_command("release mnt/0/file");
     cluster.run_command("archive mnt/0/file");
     // This location has the marker, and lacks the new copy.
-    cluster.run_command(&format!("tier configure {}", moved_tier.display()));
+    let configure = format!("tier configure {}", moved_tier.display());
+    assert_contains(&cluster.run_failing_command(&configure), "lacks copy");
+    fs::rename(&tier, tier.with_extension("lost")).unwrap();
+    cluster.run_command(&configure);
     assert_contains(&cluster.run_failing_command("release mnt/0/file"), "manifest is missing");
 }
 

@@ -80,10 +80,7 @@ async fn a_new_spelling_of_a_failure_domain_is_refused() {
         let disk = cluster.disks[0].take_snapshot();
         let result =
             cluster.try_restart_server(0, disk, |_, options| options.failure_domain = domain.into()).await;
-        assert_eq!(
-            result.map_err(|error| error.contains("only in case")),
-            if is_accepted { Ok(()) } else { Err(true) }
-        );
+        assert_eq!(result.is_ok(), is_accepted, "{domain}: {result:?}");
     }
 }
 

@@ -15,7 +15,7 @@ use stripefs_node::daemon::metadata_restore::{
     AbsentServers, FileOutcome, RestoreOptions, RestoredFile, restore_metadata,
 };
 use stripefs_protocol::archive::TierLocation;
-use stripefs_protocol::backup::{RecordExistingBackups, StoreBackup, copy_backup};
+use stripefs_protocol::backup::{BackupAction, RecordExistingBackups, StoreBackup, copy_backup};
 use stripefs_terminal::host_list::parse_host_list;
 use stripefs_terminal::output::{escape_text, join_items, print_diagnostic, print_json, print_line};
 
@@ -56,12 +56,17 @@ impl BackupArguments {
 
     pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = &selector.connect_administration().await?;
-        let cluster_id: String = selector.load_configuration()?.load_credential()?.get_cluster_id().into();
+        let cluster_id = &selector.load_configuration()?.load_credential()?.get_cluster_id().to_owned();
         let directory = &self.open_destination()?;
         let read_part = |request| async move { anyhow::Ok(administration.call(request).await?) };
         let store = |action| async move {
             match directory {
-                Some(directory) => Ok(directory.apply_action(action).await?),
+                Some(directory) => {
+                    if let BackupAction::WritePart { backup, index: 0, .. } = action {
+                        directory.claim_backup(backup, cluster_id).await?;
+                    }
+                    Ok(directory.apply_action(action).await?)
+                }
                 None => Ok(administration.call(StoreBackup(action)).await?),
             }
         };
@@ -69,14 +74,14 @@ impl BackupArguments {
         let write_backup = async {
             let existing = match directory {
                 Some(directory) => {
-                    directory.find_highest_id(&cluster_id).await?.map(RecordExistingBackups::UpTo)
+                    directory.find_highest_id(cluster_id).await?.map(RecordExistingBackups::UpTo)
                 }
                 None => Some(RecordExistingBackups::InTier),
             };
             if let Some(request) = existing {
                 administration.call(request).await?;
             }
-            copy_backup(cluster_id, read_part, store).await
+            copy_backup(cluster_id.clone(), read_part, store).await
         };
         let backup = write_backup.await.with_context(|| format!("cannot write a backup to {destination}"))?;
         print_line(format_args!("wrote and verified {backup} in {destination}"))

@@ -296,6 +296,69 @@ fn a_tier_that_was_configured_after_the_backup_must_be_named() {
 }
 
 #[test]
+fn a_restore_without_a_moved_tier_does_not_make_its_repetition_list_the_former_location() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    model.create_file(cluster, "file", "-c 1", MIB);
+    cluster.run_command("metadata backup backups");
+    fs::create_dir(cluster.get_directory().join("moved")).unwrap();
+    cluster.run_command("tier configure moved");
+    cluster.release_files("mnt/0/file");
+    cluster.wait_for_deletions();
+    cluster.restore_metadata("backups --lost-tier", 0..2, 3);
+    assert_contains(&cluster.run_command("status"), "/(lost)");
+    cluster.prepare_restore(0..2);
+    assert_contains(&cluster.run_failing_command("metadata restore backups"), "name it with --tier");
+    model.verify_files(cluster, &cluster.restore_metadata("backups --tier moved", 0..2, 0));
+}
+
+#[test]
+fn a_restored_cluster_gets_the_named_bucket_and_keeps_the_key_path_of_its_servers() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    let servers = [(); 2].map(|()| stripefs_local::s3_server::S3Server::start());
+    servers[0].set_session_token("token");
+    servers[0].write_temporary_keys("token");
+    cluster.run_command(&format!("tier configure {}", servers[0].format_arguments()));
+    model.create_file(cluster, "file", "-c 1", MIB);
+    cluster.release_files("mnt/0/file");
+    cluster.wait_for_deletions();
+    cluster.run_command("metadata backup backups");
+    let format_flags = |index: usize| servers[index].format_arguments().replace(" --", " --tier-");
+
+    let own_key_path = cluster.get_directory().join("operator-keys.toml");
+    let flags = format_flags(0);
+    let (flags, key_path) = flags.split_once("--tier-keys ").unwrap();
+    fs::copy(key_path, &own_key_path).unwrap();
+    let report = cluster.restore_metadata(
+        &format!("backups --tier {flags} --tier-keys {}", own_key_path.display()),
+        0..2,
+        0,
+    );
+    fs::remove_file(own_key_path).unwrap();
+    cluster.run_command("cluster stop storage-0 storage-1");
+    cluster.run_command("cluster start storage-0 storage-1");
+    model.verify_files(cluster, &report);
+
+    cluster.release_files("mnt/0/file");
+    cluster.run_command("metadata backup backups");
+    copy_tree(&servers[0].get_bucket_directory(), &servers[1].get_bucket_directory());
+    let report = cluster.restore_metadata(&format!("backups --tier {}", format_flags(1)), 0..2, 0);
+    servers[0].set_session_token("later token");
+    model.verify_files(cluster, &report);
+}
+
+#[test]
+fn a_released_copy_that_has_lost_its_manifest_is_no_unfinished_upload() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    model.create_file(cluster, "file", "-c 1", MIB);
+    cluster.run_command("metadata backup backups");
+    cluster.release_files("mnt/0/file");
+    cluster.wait_for_deletions();
+    fs::remove_file(get_update_directory(cluster, "file").with_file_name("manifest")).unwrap();
+    let report = cluster.restore_metadata("backups", 0..2, 3);
+    assert_eq!(model.find_entry(&report, "file")["state"], "damaged");
+}
+
+#[test]
 fn a_named_tier_is_used_although_no_backup_or_disk_records_it() {
     let cluster = &TestCluster::create(&ClusterOptions { server_count: 2, ..ClusterOptions::default() });
     cluster.change_configurations(|configuration| configuration.metadata.default_tier = None);

@@ -1,4 +1,4 @@
-//! Jobs beside a move or an abandonment of the tier.
+//! Jobs beside a move of the tier, or a replacement of their copy.
 
 use std::sync::Arc;
 
@@ -98,4 +98,18 @@ async fn a_release_verifies_its_copy_again_after_a_change_of_the_tier() {
     fixture.configure_new_tier(false).await.unwrap();
     assert!(fixture.wait_for_migration(release).await.unwrap_err().contains("archive the file again"));
     assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_waits_for_the_deletion_of_the_replaced_copy() {
+    let fixture = Fixture::start().await;
+    fixture.run_action(ArchiveAction::Archive).await.unwrap();
+    fixture.cluster.tier.set_undeletable(true);
+    fixture.file.write_at(0, create_data(2, SIZE)).await.unwrap();
+    fixture.run_action(ArchiveAction::Archive).await.unwrap();
+    let release = fixture.start_action(ArchiveAction::Release).await;
+    sleep_seconds(60).await;
+    assert_eq!(fixture.get_residency().await, Residency::Online);
+    fixture.cluster.tier.set_undeletable(false);
+    fixture.wait_for_migration(release).await.unwrap();
 }
