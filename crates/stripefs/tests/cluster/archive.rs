@@ -135,7 +135,7 @@ fn open_files_work_through_archive_release_and_restore_on_an_unreliable_s3_serve
 fn check_damage(cluster: &TestCluster, tier: &Path) {
     let expected = cluster.create_striped_file("file", "-c 2 -S 1M", 33 * MIB);
     cluster.archive_and_release("file");
-    let [_, chunk, last_chunk, manifest] = list_objects(tier).try_into().unwrap();
+    let [_, chunk, last_chunk, manifest, _update] = list_objects(tier).try_into().unwrap();
     let file = cluster.open_file(0, "file");
     // Another mount's change recalls the reader's lease. Otherwise its cache would return the intact bytes.
     let permissions = file.metadata().unwrap().permissions();

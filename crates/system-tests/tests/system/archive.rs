@@ -88,6 +88,8 @@ async fn a_write_that_races_with_a_release_is_never_lost() {
     let mut outcomes = Vec::new();
     for delay in 0..40 {
         fixture.run_action(ArchiveAction::Archive).await.unwrap();
+        // The release would otherwise wait for the deletion of the replaced copy, and lose every race.
+        sleep_seconds(5).await;
         let write = async {
             sleep(Duration::from_millis(delay.into())).await;
             writer.write_at(0, create_data(2 + delay, 10)).await.unwrap();

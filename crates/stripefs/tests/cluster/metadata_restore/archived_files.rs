@@ -467,6 +467,7 @@ fn a_file_is_damaged_if_its_tier_has_returned_to_an_abandoned_location() {
     cluster.run_command("metadata backup backups");
     cluster.release_files("mnt/0/file");
     cluster.wait_for_deletions();
+    fs::rename(cluster.get_directory().join("replacement"), cluster.get_directory().join("lost")).unwrap();
     cluster.run_command("tier configure nodes/archive");
     wait_for_labels(cluster, 0, 2);
     let report = cluster.restore_metadata("backups --tier nodes/archive", 0..2, 3);
