@@ -79,7 +79,8 @@ fn an_object_in_glacier_refuses_a_release_and_fails_a_read_with_its_cause() {
         assert_contains(&error, &format!("{suffix} is in a storage class that cannot be read"));
         assert_eq!(get_residency(&cluster), "online");
     }
-    server.set_cold_suffix(None);
+    server.set_cold_suffix(Some("/marker"));
+    cluster.run_command(&format!("tier configure {}", server.format_arguments()));
     cluster.run_command("release mnt/0/file");
 
     server.set_cold_suffix(Some("/0/1/1"));
