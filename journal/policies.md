@@ -45,3 +45,23 @@ From the runs in [trash.md](trash.md#times).
 | 1,000 | 0.30 s | 0.33 s | 0.77 s |
 | 20,000 | 0.35 s | 0.51 s | 1.9 s |
 | 150,000 | 0.62 s | 2.7 s | 27 s |
+
+## Evidence that was never recorded
+
+Independent testers (models) showed that the purge took files whose use had left no trace in the file's own times. The rule is now that an unrecorded
+time counts as the latest possible one (`namespace/policy/last_use.rs`). None of the rejected options was built.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| A moved directory | A row with the time of its last rename. The walk to the rule's directory takes the maximum, once for each directory of a page or batch. | Its change time, which each create and each purge advances. |
+| Renames under 0.5.0 | The earlier of the directory's change time and the finalization. A purge first stores that bound, since it changes the directory itself. | Counting the finalization as a use of every file, which stops each purge for its whole age. Ignoring them, which repeats the mistake of `find --atime` at the previous gate. |
+| Purges before the finalization | They fail with the step to take. | Checks in the leader alone. They lack the times of renames, and a new leader would not know which orphans a purge has made. |
+| An open that races with the commit | A row marks the purged orphan, and requests that open or change it get `ESTALE`. The fence now follows the recall of the leases, so an open during that wait keeps its file. | A mark in the leader's memory, which a failover loses. Moving the inode into the trash in the same command, which would duplicate the trash's admission. |
+| A future access time | It is no read if it exceeds the highest time that any read has set. | "Later than now", the tester's proposal: a read while the clock was ahead would stop counting at the correction. The list of clock steps, which forgets its maximum in a merge. |
+| Several names | A purge keeps the change time while a name remains. | All names in one command: up to 65,000 rows and recalls. |
+| Rules after a restore | The restore stores a failed last run with a fixed text, and only a request runs such a rule. | A table of suspensions, which a restored cluster of version 5 could not have. |
+| Classes in `--name` | Refused. | Supporting them. `[:upper:]` depends on the locale, and Rust's Unicode tables on the compiler, so replicas could select different files. |
+| `O_NOATIME` | A bit in the open's mask. A client repeats the open without it if an earlier leader refuses it. | The cluster version, which a mount does not know yet at its first open. |
+
+**Cost.** One row for each renamed directory, and one more point read for each unlink and each change of attributes. A `release` or `migrate` rule acts up to
+half of its age, and at most 25 hours, later. A `release` without an age lets reads rewrite an inode hourly instead of daily.

@@ -9,7 +9,8 @@ use stripefs_flow::SendCredits;
 use stripefs_layout::{FileId, SessionId, Striping};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{
-    Activity, Attributes, Create, FileError, FileKind, GetPrivileges, NewFile, Open, Privileges, User,
+    Activity, Attributes, Create, FileError, FileKind, GetPrivileges, NO_ACCESS_TIME_FLAG, NewFile, Open,
+    Privileges, User,
 };
 use stripefs_rpc::{Credential, MetadataClient, TlsTransport, Transport};
 use stripefs_runtime::Runtime;
@@ -110,19 +111,29 @@ impl Client {
         self.context.sessions.get_current().is_some_and(|session| now < session.get_lease_end())
     }
 
-    /// Opens a regular file. `mask` has the bits of `access(2)`: 4 read, 2 write, 1 execute.
-    pub async fn open_file(&self, user: &User, file: FileId, mask: u8) -> Result<File> {
+    /// Opens a regular file. `mask` has the bits of `access(2)`: 4 read, 2 write, 1 execute. With 8, as with `O_NOATIME`,
+    /// the open sets no access time.
+    pub async fn open_file(&self, user: &User, file: FileId, mut mask: u8) -> Result<File> {
         self.trace_file_call("open_file", file, async {
             let mode = if mask & WRITE_MASK == 0 { AccessMode::Read } else { AccessMode::ReadWrite };
             let layout_lock = LayoutLockReference::new(&self.context, file, mode);
-            let open_file = if mode == AccessMode::Read {
-                OpenFile::open_for_reading(&self.context, user, file, mask).await?
-            } else {
-                let build_call = |session| Open { user: user.clone(), session, file, mask, holder: None };
-                let ticket = self.context.create_grant_ticket();
-                OpenFile::attach(&self.context, self.context.call_in_session(build_call).await?.grant, ticket)
-            };
-            Ok(File::new(open_file, layout_lock, user.clone()))
+            loop {
+                let result = if mode == AccessMode::Read {
+                    OpenFile::open_for_reading(&self.context, user, file, mask).await
+                } else {
+                    let build_call = |session| Open { user: user.clone(), session, file, mask, holder: None };
+                    let ticket = self.context.create_grant_ticket();
+                    let result = self.context.call_in_session(build_call).await;
+                    result.map(|opened| OpenFile::attach(&self.context, opened.grant, ticket))
+                };
+                match result {
+                    // The leader may have the previous release.
+                    Err(Error::File(FileError::InvalidArgument)) if mask & NO_ACCESS_TIME_FLAG != 0 => {
+                        mask &= !NO_ACCESS_TIME_FLAG
+                    }
+                    result => return Ok(File::new(result?, layout_lock, user.clone())),
+                }
+            }
         })
         .await
     }

@@ -113,9 +113,11 @@ fn check_namespace_request(request: &NamespaceRequest) -> Result {
             check_name(&request.name)?;
             check_length(size, MAX_EXTENDED_ATTRIBUTE_SIZE, FileError::AttributeTooLarge)
         }
-        NamespaceRequest::CheckAccess(CheckAccess { mask, .. })
-        | NamespaceRequest::Open(Open { mask, .. }) => {
+        NamespaceRequest::CheckAccess(CheckAccess { mask, .. }) => {
             check_length((*mask).into(), 7, FileError::InvalidArgument)
+        }
+        NamespaceRequest::Open(Open { mask, .. }) => {
+            check_length((mask & !NO_ACCESS_TIME_FLAG).into(), 7, FileError::InvalidArgument)
         }
         _ => Ok(()),
     }

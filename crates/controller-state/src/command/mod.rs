@@ -101,6 +101,8 @@ pub enum Command {
         target: TargetId,
         registration: Epoch,
     },
+    /// No repetition of the last metadata restore will follow.
+    EndRestoreRetention,
 }
 
 impl Command {
@@ -151,6 +153,10 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
         }
         Command::RecordOutages(outages) => {
             crate::record::tables::TARGET_OUTAGES.put_row(transaction, &(), &outages);
+            Ok(())
+        }
+        Command::EndRestoreRetention => {
+            crate::record::tables::LAST_RETAINED_REPLICA.delete_row(transaction, &());
             Ok(())
         }
         Command::RecordHeartbeats(samples) => membership::record_heartbeats(transaction, &samples),

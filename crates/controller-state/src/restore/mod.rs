@@ -19,7 +19,8 @@ pub use evidence::{FileEvidence, FoundCopy, HighestIds};
 pub use file::restore_file;
 pub use loss::{RestoredDisks, TierLoss};
 pub use membership::{AbsentServers, ServerReport, find_newest_membership, restore_membership};
+pub use retention::get_retention;
 pub(crate) use retention::is_shard_retained;
 
-/// A month of 25,000 allocations a second. A restore skips up to twice as many IDs, so that two restores differ.
+/// A month of 25,000 allocations a second. A restore skips up to a sixteenth more IDs, so that two restores differ.
 pub const MIN_SKIPPED_ID_COUNT: u64 = 1 << 36;

@@ -13,7 +13,9 @@ use std::sync::Arc;
 use futures::future::join_all;
 use stripefs_consensus::{StoreError, View};
 use stripefs_controller_state::command::Command;
-use stripefs_controller_state::record::tables::{FILES, RETIRED_REPLICAS, TARGET_REPLICAS};
+use stripefs_controller_state::record::tables::{
+    FILES, LAST_RETAINED_REPLICA, RETIRED_REPLICAS, TARGET_REPLICAS,
+};
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, ShardLocation};
 use stripefs_layout::{Epoch, FileId, ReplicaId, ShardId, TargetId};
 use stripefs_protocol::Call;
@@ -147,6 +149,10 @@ impl Controller {
             Err(CheckError::Target(failure)) => Ok(Err(failure)),
             Err(CheckError::Metadata(error)) => Err(error),
         }
+    }
+
+    pub async fn end_restore_retention(self: &Arc<Self>) -> Result<(), MetadataError> {
+        self.propose_command(&Command::EndRestoreRetention).await.map(drop)
     }
 
     pub async fn list_referring_primaries(
@@ -367,8 +373,11 @@ impl Controller {
         let replicas = inconsistencies.iter().map(|orphan| orphan.replica).collect();
         let absent = self.find_absent_replicas(target, replicas).await?;
         inconsistencies.retain(|orphan| !absent.contains(&orphan.replica));
-        if repairs && !inconsistencies.is_empty() {
-            let replicas = inconsistencies.iter().map(|orphan| (orphan.file, orphan.replica)).collect();
+        // Only a restore raises this ID, and no leader outlasts one.
+        let last_retained = self.read_state(|view, _| LAST_RETAINED_REPLICA.get_row(view, &()))?;
+        let mut replicas = Vec::from_iter(inconsistencies.iter().map(|orphan| (orphan.file, orphan.replica)));
+        replicas.retain(|&(_, replica)| Some(replica) > last_retained);
+        if repairs && !replicas.is_empty() {
             self.propose_command(&Command::RetireOrphans { target, replicas }).await?;
         }
         Ok(CheckedPage { replica_count, inconsistencies, next })

@@ -9,6 +9,7 @@ use stripefs_client::{
     AccessMode, AttributeChanges, CreationMode, Error, File, FileError, FileId, FileKind, User,
 };
 use stripefs_handover::Record;
+use stripefs_protocol::metadata::NO_ACCESS_TIME_FLAG;
 use stripefs_protocol::page_lease::WHOLE_FILE;
 use tokio::runtime::Handle;
 
@@ -46,7 +47,7 @@ fn get_access_mask(flags: OpenFlags) -> u8 {
         OpenAccMode::O_WRONLY => libc::W_OK,
         OpenAccMode::O_RDWR => libc::R_OK | libc::W_OK,
     };
-    mask as u8
+    mask as u8 | if flags.0 & libc::O_NOATIME == 0 { 0 } else { NO_ACCESS_TIME_FLAG }
 }
 
 /// Keeps later lock requests on this mount behind a release, for as long as it exists.

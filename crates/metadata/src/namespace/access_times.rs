@@ -1,18 +1,19 @@
 //! Coarse access times, which the leader records some time after an open.
 
 use stripefs_consensus::{StoreError, Transaction, View};
+use stripefs_controller_state::get_cluster_version;
 use stripefs_layout::{FileId, Timestamp};
 
-use crate::state::tables::{ACCESS_TRACKING_START, INODES};
+use crate::state::tables::{ACCESS_TRACKING_START, INODES, MAX_RECORDED_ACCESS};
 
 const MAX_RESOLUTION_SECONDS: u32 = 86_400;
 const MAX_SWEEP_INTERVAL_SECONDS: u32 = 3600;
 /// The interval of the leader's batches, and the rounding of two times.
 const BATCH_DELAY_SECONDS: u32 = 3;
 
-/// Returns how old an access time must be for an open to replace it, given the shortest age of any purge.
-pub(crate) fn compute_resolution(purge_age_seconds: Option<u32>) -> u32 {
-    purge_age_seconds.map_or(MAX_RESOLUTION_SECONDS, |age| (age / 4).clamp(1, MAX_RESOLUTION_SECONDS))
+/// Returns how old an access time must be for an open to replace it, given the shortest age of any rule that counts reads.
+pub(crate) fn compute_resolution(age_seconds: Option<u32>) -> u32 {
+    age_seconds.map_or(MAX_RESOLUTION_SECONDS, |age| (age / 4).clamp(1, MAX_RESOLUTION_SECONDS))
 }
 
 /// Returns how often a file that stays open counts as opened again.
@@ -36,6 +37,11 @@ pub(crate) fn record_access_times(
     files: &[(FileId, Timestamp)],
     now: Timestamp,
 ) -> Result<(), StoreError> {
+    if get_cluster_version(transaction)?.is_current()
+        && MAX_RECORDED_ACCESS.get_row(transaction, &())? < Some(now)
+    {
+        MAX_RECORDED_ACCESS.put_row(transaction, &(), &now);
+    }
     for (file, previous_time) in files {
         if let Some(mut inode) =
             INODES.get_row(transaction, file)?.filter(|inode| inode.access_time == *previous_time)

@@ -7,8 +7,8 @@ use stripefs_controller_state::record::tables::{FILES, SERVERS, TARGETS};
 use stripefs_controller_state::record::{FileRecord, SealState};
 use stripefs_layout::{FileId, ServerId, TargetId, Timestamp};
 use stripefs_protocol::metadata::{
-    ArchiveCondition, FileFilter, FileKind, FilterExtension, FindFiles, FoundEntry, Name, SearchCursor,
-    SubtreeStatus,
+    ArchiveCondition, FileFilter, FileKind, FilterExtension, FindFiles, FoundEntry, MetadataError, Name,
+    SearchCursor, SubtreeStatus,
 };
 
 use super::access_times::get_tracking_start;
@@ -193,11 +193,31 @@ pub(super) fn list_pool_targets(view: &dyn View, pool: &str) -> Result<BTreeSet<
     list_server_targets(view, |server| servers.contains(&server))
 }
 
+/// Refuses a pool or a list of IDs without any server, which would otherwise look like one without data.
+fn check_servers(view: &dyn View, filter: &FileFilter, pool: Option<&String>) -> Result<()> {
+    if filter.servers.is_empty() && pool.is_none() {
+        return Ok(());
+    }
+    let rows = SERVERS.scan_rows(view, &(), None, usize::MAX)?;
+    let is_listed = |id| filter.servers.iter().any(|range| range.contains(id));
+    let reason = match pool {
+        Some(pool) if !rows.iter().any(|(_, server)| server.pool.as_ref() == Some(pool)) => {
+            format!("no storage server is in pool {pool:?}")
+        }
+        _ if !filter.servers.is_empty() && !rows.iter().any(|(id, _)| is_listed(id)) => {
+            "no storage server has one of the listed IDs".into()
+        }
+        _ => return Ok(()),
+    };
+    Err(MetadataError::InvalidRequest(reason).into())
+}
+
 pub(crate) fn find_files(
     view: &dyn View,
     request: &FindFiles,
     extension: &FilterExtension,
 ) -> Result<Vec<FoundEntry>> {
+    check_servers(view, &request.filter, extension.pool.as_ref())?;
     let (servers, mut target_sets) = (&request.filter.servers, Vec::new());
     if !servers.is_empty() {
         target_sets

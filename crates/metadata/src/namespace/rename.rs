@@ -6,13 +6,14 @@ use stripefs_protocol::metadata::{FileError, Rename, RenameMode};
 
 use super::directory::{find_entry, get_searchable_directory, insert_entry, is_dot_name, remove_entry};
 use super::permissions::{EXECUTE, WRITE};
+use super::policy::record_move;
 use super::unlink::unlink_entry;
 use super::{Inode, get_inode};
 use crate::failure::{Result, require_condition};
 use crate::quota::check_same_trees;
 
 /// Returns whether `ancestor` is `directory` or contains it.
-pub(super) fn is_ancestor(view: &dyn View, ancestor: &Inode, mut directory: FileId) -> Result<bool> {
+fn is_ancestor(view: &dyn View, ancestor: &Inode, mut directory: FileId) -> Result<bool> {
     while ancestor.is_directory() && directory != FileId::ROOT {
         if directory == ancestor.file {
             return Ok(true);
@@ -74,6 +75,9 @@ pub(crate) fn rename_file(
         }
     }
 
+    for moved in [Some(&source), exchanged].into_iter().flatten().filter(|moved| moved.is_directory()) {
+        record_move(transaction, moved.file, now)?;
+    }
     remove_entry(transaction, (old_parent.file, old_entry.cookie), &mut source, now)?;
     let mut orphan = None;
     match target {

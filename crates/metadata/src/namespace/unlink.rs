@@ -7,7 +7,7 @@ use stripefs_protocol::metadata::{FileError, Name, Unlink, User};
 use super::directory::{find_entry, get_searchable_directory, is_dot_name, remove_entry};
 use super::extended_attributes::delete_extended_attributes;
 use super::inode::EntryPosition;
-use super::{Inode, find_inode, get_inode, trash};
+use super::{Inode, find_inode, get_inode, policy, trash};
 use crate::failure::{Result, require_condition};
 use crate::state::tables::{INODES, ORPHAN_PARENTS, ORPHANS, update_counters};
 
@@ -45,6 +45,9 @@ pub(super) fn unlink_entry(
     require_condition(!inode.has_entries(), FileError::NotEmpty)?;
     remove_entry(transaction, position, &mut inode, now)?;
     let has_name = inode.first_link.is_some();
+    if !has_name {
+        policy::forget_file(transaction, inode.file)?;
+    }
     let record = match removal.filter(|_| !has_name) {
         Some((user, name)) => trash::record_removal(transaction, inode.file, (position.0, name), user, now)?,
         None => None,
@@ -81,6 +84,7 @@ pub(crate) fn delete_orphan(transaction: &mut dyn Transaction, file: FileId, now
             trash::delete_record(transaction, file)?;
             delete_inode(transaction, &inode)?;
         }
+        policy::forget_file(transaction, file)?;
         stripefs_controller_state::delete_file(transaction, file, now)?;
     }
     Ok(())

@@ -40,11 +40,12 @@ use stripefs_protocol::metadata::MetadataError;
 use stripefs_runtime::Runtime;
 
 use crate::failure::Result;
+use crate::namespace::policy::suspend_policies;
 use crate::quota::charge_changed_files;
 use crate::service::generate_key;
 use crate::state::check_schema;
 use crate::state::sessions::end_session;
-use crate::state::tables::{CAPABILITY_KEY, LEADER_TERM, SESSIONS, update_counters};
+use crate::state::tables::{ACCESS_TRACKING_START, CAPABILITY_KEY, LEADER_TERM, SESSIONS, update_counters};
 
 const ROWS_PER_TRANSACTION: usize = 4096;
 
@@ -90,6 +91,7 @@ pub struct RestoredState<S> {
     pub has_lost_domains: bool,
     /// The tier may have, or have had, a copy or an update that no file got.
     pub has_unread_copies: bool,
+    pub suspended_policies: Vec<String>,
 }
 
 /// The storage servers that have reported, and those that will not.
@@ -236,7 +238,8 @@ impl<S: StagedState> Restore<S> {
             (self.state, self.highest_ids.into_inner(), runtime.get_wall_time());
         let labels = reports.iter().flat_map(|report| &report.request.disks);
         highest_ids.epoch = labels.map(|label| label.metadata.last_epoch).fold(highest_ids.epoch, Ord::max);
-        let skipped_count = MIN_SKIPPED_ID_COUNT + runtime.get_random() % MIN_SKIPPED_ID_COUNT;
+        // A later restore counts the earlier ones by this gap, so it leaves room for the IDs that leaders skip.
+        let skipped_count = MIN_SKIPPED_ID_COUNT + runtime.get_random() % (MIN_SKIPPED_ID_COUNT / 16);
         let (mut restorer, term) = state.update_rows(|transaction| -> Result<_> {
             crate::state::finalize_upgrade(transaction, self.disk_version, now)?;
             let mut disks = restore_membership(transaction, &reports, &absent)?;
@@ -270,7 +273,20 @@ impl<S: StagedState> Restore<S> {
         debug_assert!(
             INDEX_PAGES.scan_rows(&*state.get_view(), &(), None, 1).is_ok_and(|rows| rows.is_empty())
         );
+        let suspended_policies = state.update_rows(|transaction| {
+            // The reads, changes and moves since the backup have left no trace. Earlier versions get this row with version 5.
+            if stripefs_controller_state::get_cluster_version(transaction)? >= ClusterVersion(5) {
+                ACCESS_TRACKING_START.put_row(transaction, &(), &now);
+            }
+            suspend_policies(transaction, now)
+        })?;
         let has_lost_domains = restorer.disks.can_hide_objects();
-        Ok(RestoredState { state, term, has_lost_domains, has_unread_copies: self.has_unread_copies })
+        Ok(RestoredState {
+            state,
+            term,
+            has_lost_domains,
+            has_unread_copies: self.has_unread_copies,
+            suspended_policies,
+        })
     }
 }

@@ -10,8 +10,9 @@ use stripefs_layout::{FileId, Timestamp};
 
 use super::Leader;
 use crate::failure::Result;
+use crate::namespace::Inode;
 use crate::namespace::access_times::{compute_resolution, compute_sweep_interval};
-use crate::namespace::policy::{Policy, list_policies};
+use crate::namespace::policy::{Policy, check_not_purged, list_policies};
 use crate::state::Change;
 use crate::state::tables::INODES;
 
@@ -53,17 +54,31 @@ impl AccessTimes {
 }
 
 impl Leader {
+    /// A time in the future shows no read either.
+    fn needs_new_access_time(&self, access_time: Timestamp) -> bool {
+        let age_seconds = self.clock.get_time().seconds.saturating_sub(access_time.seconds);
+        !(0..self.access_times.resolution_seconds.load(Relaxed).into()).contains(&age_seconds)
+    }
+
     /// Call while a client holds `file`, whose stored time is `access_time`.
     pub fn record_access(&self, file: FileId, access_time: Timestamp) {
-        let age_seconds = self.clock.get_time().seconds.saturating_sub(access_time.seconds);
-        if age_seconds >= self.access_times.resolution_seconds.load(Relaxed).into() {
+        if self.needs_new_access_time(access_time) {
             self.access_times.pending_files.lock().insert(file, access_time);
         }
     }
 
+    /// Counts an explicit restore as a read. No lock protects the file, so this waits for the commit.
+    pub async fn record_staging(&self, inode: &Inode) -> Result<()> {
+        let (file, access_time) = (inode.file, inode.access_time);
+        if self.needs_new_access_time(access_time) {
+            self.commit_change::<()>(Change::RecordAccessTimes(vec![(file, access_time)])).await?;
+        }
+        self.read_applied_rows(move |view| check_not_purged(view, file)).await
+    }
+
     /// The leader sees no read of a file that stays open.
     async fn record_open_files(&self) -> Result<()> {
-        for batch in self.with_sessions(|table| table.locks.list_locked_files()).chunks(BATCH_SIZE) {
+        for batch in self.with_sessions(|table| table.locks.list_accessed_files()).chunks(BATCH_SIZE) {
             let batch = batch.to_vec();
             let read = move |view: &dyn View| {
                 batch.iter().map(|file| Ok(INODES.get_row(view, file)?)).collect::<Result<Vec<_>>>()

@@ -119,6 +119,13 @@ impl Leader {
             Request::ListReferringPrimaries(request) => {
                 encode_response::<ListReferringPrimaries>(controller.list_referring_primaries(request).await?)
             }
+            Request::GetRestoreRetention(_) => encode_response::<GetRestoreRetention>(
+                self.read_applied_state(|view| Ok(stripefs_controller_state::restore::get_retention(view)?))
+                    .await?,
+            ),
+            Request::EndRestoreRetention(_) => {
+                encode_response::<EndRestoreRetention>(controller.end_restore_retention().await?)
+            }
             Request::CheckTarget(request) => {
                 encode_response::<CheckTarget>(controller.check_target(request).await?)
             }

@@ -320,7 +320,10 @@ impl Leader {
                 encode_response::<GetStriping>(self.read_state(read).await?)
             }
             LayoutRequest::RestoreFile(RestoreFile { file, bandwidth_limit, is_explicit }) => {
-                self.read_state(move |view| namespace::get_regular_file(view, file)).await?;
+                let inode = self.read_state(move |view| namespace::get_regular_file(view, file)).await?;
+                if is_explicit {
+                    self.record_staging(&inode).await?;
+                }
                 self.controller.start_restore(file, bandwidth_limit).await?;
                 if is_explicit {
                     self.controller.resume_restore(file, bandwidth_limit).await?;

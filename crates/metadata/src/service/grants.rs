@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
+use stripefs_consensus::View;
 use stripefs_layout::{FileId, SessionId};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{
-    Attributes, Create, Created, FileError, GetLayout, LayoutGrant, LayoutLock, MetadataError, Open, Opened,
+    Attributes, Create, Created, FileError, GetLayout, LayoutGrant, LayoutLock, MetadataError,
+    NO_ACCESS_TIME_FLAG, Open, Opened,
 };
 
 use super::{Leader, MAX_WAIT};
 use crate::failure::{Result, require_condition};
+use crate::namespace::policy::check_not_purged;
 use crate::namespace::{self, WRITE};
 use crate::session::WriteAccess;
 use crate::state::Change;
@@ -25,8 +28,13 @@ pub(super) fn build_layout_request(session: SessionId, file: FileId, mode: Acces
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum GrantReason {
     Create,
-    Open,
+    Open { sets_access_time: bool },
     Refresh,
+}
+
+fn check_existence(view: &dyn View, file: FileId) -> Result<()> {
+    let inode = INODES.get_row(view, &file)?.ok_or(FileError::StaleHandle)?;
+    if inode.first_link.is_some() { Ok(()) } else { check_not_purged(view, file) }
 }
 
 /// Request tasks are never cancelled, so each `begin_` call below reaches its `end_` call.
@@ -48,21 +56,28 @@ impl Leader {
             Ok::<_, MetadataError>(pending_grant)
         })?;
         // The controller has the layout of a file in the trash. The pending grant keeps any other file out of it.
-        let result = match INODES.get_row(&*self.store.get_view(), &file) {
-            Ok(None) => Err(FileError::StaleHandle.into()),
-            _ => self.get_gated_layout(&request).await,
+        let existence = check_existence(&*self.store.get_view(), file);
+        let result = match existence {
+            Ok(()) => self.get_gated_layout(&request).await,
+            Err(failure) => Err(failure.into()),
         };
         let mut update_number = 0;
         let mut grant = self.with_sessions(|table| {
             let result = result.and_then(|grant| {
-                let is_new_lock = table.get_lock_mode(session, file) < Some(mode);
+                let previous_mode = table.get_lock_mode(session, file);
                 update_number = table.grant_lock(
                     session,
                     file,
                     LayoutLock { generation: grant.capability.generation, mode },
                 )?;
-                if is_new_lock && reason != GrantReason::Create {
+                if previous_mode < Some(mode) && reason != GrantReason::Create {
                     table.verify_lock(session, file);
+                }
+                // Until the recovery ends, the session may have an earlier open that it has not asserted.
+                if let GrantReason::Open { sets_access_time } = reason
+                    && (sets_access_time || previous_mode.is_none() && table.is_recovered())
+                {
+                    table.locks.set_access_time_exemption(file, session, !sets_access_time);
                 }
                 Ok(grant)
             });
@@ -79,7 +94,7 @@ impl Leader {
             self.begin_page_recalls(session, &mut grant);
             self.prepare_writer(session, &grant).await;
             // A new writer may have no earlier estimate of the clock, and would not wait after a step by itself.
-            if (reason == GrantReason::Open || request.write_range.is_some())
+            if (matches!(reason, GrantReason::Open { .. }) || request.write_range.is_some())
                 && self.clock.has_unannounced_step()
             {
                 Box::pin(self.announce_steps()).await;
@@ -115,7 +130,9 @@ impl Leader {
         Ok(())
     }
 
-    pub async fn open_file(&self, request: Open) -> Result<Opened> {
+    pub async fn open_file(&self, mut request: Open) -> Result<Opened> {
+        let sets_access_time = request.mask & NO_ACCESS_TIME_FLAG == 0;
+        request.mask &= !NO_ACCESS_TIME_FLAG;
         let mode = if request.mask & WRITE != 0 { AccessMode::ReadWrite } else { AccessMode::Read };
         let (session, is_read) = (request.session, request.mask != WRITE);
         let layout_request = build_layout_request(session, request.file, mode);
@@ -127,8 +144,8 @@ impl Leader {
         } else {
             self.read_state(move |view| namespace::check_open(view, &request)).await?
         };
-        let grant = self.grant_layout(layout_request, GrantReason::Open).await?;
-        if is_read {
+        let grant = self.grant_layout(layout_request, GrantReason::Open { sets_access_time }).await?;
+        if is_read && sets_access_time {
             self.record_access(attributes.file, attributes.access_time);
         }
         Ok(Opened { attributes, grant: self.add_page_lease(session, grant) })

@@ -288,7 +288,10 @@ impl Leader {
         };
         let changed_file =
             if let Change::SetAttributes(request) = &change { Some(request.file) } else { None };
-        let result = self.propose_change(change).await;
+        let result = match change {
+            Change::PurgeFiles(identity, batch) => Box::pin(self.propose_purge(identity, batch)).await,
+            change => self.propose_change(change).await,
+        };
         // The rename may have failed or left the file another name, and a change may have overtaken it.
         let is_linked = |file: &FileId| namespace::get_inode(&*self.store.get_view(), *file).is_ok();
         if let Some(file) = remembered_file.filter(is_linked).or(changed_file.filter(|_| result.is_ok())) {

@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::{BoxFuture, join};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use stripefs_consensus::View;
 use stripefs_controller_state::record::tables::Counters;
 use stripefs_layout::{FileId, Timestamp};
@@ -28,11 +29,20 @@ const BATCH_SIZE: usize = 256;
 /// A run waits while the cluster has more, so that an administrator's migration is not queued behind a whole tree.
 const MAX_QUEUED_MIGRATION_COUNT: u64 = 4096;
 
+/// The leader checks this outside apply, because earlier releases have stored such rules.
+fn check_name_pattern(rule: &PolicyRule) -> Result<()> {
+    let result = rule.name_pattern.as_ref().map_or(Ok(()), |pattern| check_pattern(&pattern.0));
+    Ok(result.map_err(|error| MetadataError::InvalidRequest(format!("invalid name pattern: {error}")))?)
+}
+
 impl Leader {
     /// Commits `change`, which adds or removes a policy.
     pub async fn change_policies(&self, change: Change) -> Result<()> {
+        if let Change::AddPolicy(request) = &change {
+            check_name_pattern(&request.rule)?;
+        }
         let _guard = self.access_times.resolution_lock.lock().await;
-        // A new purge relies on every open from its commit on.
+        // A new rule relies on every open from its commit on.
         self.access_times.set_resolution(1);
         let result = self.commit_change(change).await;
         self.access_times.set_resolution(self.read_applied_state(load_resolution).await?);
@@ -67,6 +77,7 @@ impl Leader {
         now: Timestamp,
         cursor: Option<SearchCursor>,
     ) -> Result<PolicyPage> {
+        check_name_pattern(&policy.rule)?;
         let (policy, controller) = (policy.clone(), self.controller.clone());
         let scan = move |view: &dyn View| {
             let count_bytes = |record: &_| controller.count_pool_bytes(record, policy.rule.pool.as_ref());
@@ -101,27 +112,34 @@ impl Leader {
         .await
     }
 
-    /// Returns the files that were removed, with their bytes.
-    async fn purge_files(
+    /// Proposes the purge of those files of `batch` that nobody uses, and holds back their opens until it is applied.
+    /// The caller has recalled the leases, so that an open during that wait keeps its file.
+    pub async fn propose_purge<T: DeserializeOwned>(
         &self,
-        identity: &RunIdentity,
+        identity: RunIdentity,
         mut batch: PolicyBatch,
-    ) -> Result<Vec<(FileId, u64)>> {
+    ) -> Result<T> {
+        let mut files = BTreeSet::from_iter(batch.iter().map(|&(.., file)| file));
+        self.with_sessions(|table| {
+            files.retain(|&file| table.is_recovered() && table.locks.begin_purge(file))
+        });
+        // An open that has ended before the fence is either pending here, or in the file's access time.
+        batch.retain(|(.., file)| files.contains(file) && !self.access_times.is_pending(*file));
+        let result = self.propose_change(Change::PurgeFiles(identity, batch)).await;
+        self.with_sessions(|table| table.locks.end_purge(&files));
+        result
+    }
+
+    /// Returns the file of each name that was removed, with the bytes of those that have no name left.
+    async fn purge_files(&self, identity: &RunIdentity, batch: PolicyBatch) -> Result<Vec<(FileId, u64)>> {
         while !self.with_sessions(|table| table.is_recovered()) {
             self.runtime.sleep(POLL_INTERVAL).await;
         }
-        self.with_sessions(|table| batch.retain(|&(.., file)| table.locks.begin_purge(file)));
-        let files = Vec::from_iter(batch.iter().map(|&(.., file)| file));
-        // An open that has ended before the fence is either pending here, or in the file's access time.
-        batch.retain(|&(.., file)| !self.access_times.is_pending(file));
-        let result =
-            self.commit_change::<Vec<(FileId, u64)>>(Change::PurgeFiles(identity.clone(), batch)).await;
-        self.with_sessions(|table| table.locks.end_purge(&files));
-        let (purged_files, view) = (result?, self.store.get_view());
-        purged_files
-            .iter()
-            .filter(|(file, _)| is_orphan(&*view, *file))
-            .for_each(|&(file, _)| self.release_orphan(file));
+        let purged_files: Vec<(FileId, u64)> =
+            self.commit_change(Change::PurgeFiles(identity.clone(), batch)).await?;
+        let (files, view) =
+            (BTreeSet::from_iter(purged_files.iter().map(|&(file, _)| file)), self.store.get_view());
+        files.into_iter().filter(|&file| is_orphan(&*view, file)).for_each(|file| self.release_orphan(file));
         Ok(purged_files)
     }
 
@@ -175,6 +193,10 @@ impl Leader {
         scan_lock: &tokio::sync::Mutex<()>,
         run: &mut PolicyRun,
     ) -> Result<()> {
+        // Version 5 records neither the rename of a directory nor which files a purge has removed.
+        if policy.rule.action == PolicyAction::Purge && !self.controller.get_cluster_version().is_current() {
+            return Err(MetadataError::from_pending_finalization("a purge").into());
+        }
         let required_bytes = self.compute_required_bytes(&policy.rule);
         let mut selection = required_bytes.map(ReleaseSelection::new);
         let mut cursors = Vec::from_iter((required_bytes != Some(0)).then_some(None));

@@ -35,6 +35,8 @@ struct LockedFile {
     write_open_count: usize,
     /// The writers that have only read since their last grant, and do not keep the file unsealed.
     idle_writers: BTreeSet<Holder>,
+    /// The sessions whose opens have all had `O_NOATIME`.
+    no_access_time_holders: BTreeSet<Holder>,
     /// A lower bound of the layout's generation.
     generation: Generation,
     /// When a holder last acknowledged a revocation.
@@ -81,6 +83,9 @@ impl LayoutLockIndex {
         }
         if state.writer_count == 0 {
             state.write_open_count = 0;
+        }
+        if lock.is_none() {
+            state.no_access_time_holders.remove(&holder);
         }
         if count_writers(lock) == 0 {
             state.idle_writers.remove(&holder);
@@ -251,8 +256,24 @@ impl LayoutLockIndex {
         }
     }
 
-    pub fn list_locked_files(&self) -> Vec<FileId> {
-        self.files.keys().copied().collect()
+    /// `session` holds `file`. While it is exempt, its lock does not count as a read.
+    pub fn set_access_time_exemption(&mut self, file: FileId, session: SessionId, is_exempt: bool) {
+        let Some(state) = self.files.get_mut(&file) else { return };
+        if is_exempt {
+            state.no_access_time_holders.insert(Holder::Session(session));
+        } else {
+            state.no_access_time_holders.remove(&Holder::Session(session));
+        }
+    }
+
+    /// Returns the files that a client may be reading, also from the cache of an expired session.
+    pub fn list_accessed_files(&self) -> Vec<FileId> {
+        let has_reader = |state: &LockedFile| {
+            let mut sessions = state.locks.range(..Holder::Grant(GrantId(0)));
+            sessions.any(|(holder, _)| !state.no_access_time_holders.contains(holder))
+        };
+        let locked_files = self.files.iter().filter(|(_, state)| has_reader(state)).map(|(file, _)| file);
+        locked_files.chain(self.retention_counts.keys()).copied().collect()
     }
 
     /// Returns false if `file` is in use. Otherwise it takes no lock until `end_purge`.
@@ -264,7 +285,7 @@ impl LayoutLockIndex {
         self.purged_files.contains(&file)
     }
 
-    pub fn end_purge(&mut self, files: &[FileId]) {
+    pub fn end_purge(&mut self, files: &BTreeSet<FileId>) {
         files.iter().for_each(|file| _ = self.purged_files.remove(file));
     }
 
@@ -309,6 +330,7 @@ mod tests {
         (0..2).for_each(|_| index.retain_file(file));
         for _ in 0..2 {
             assert!(index.is_locked(file));
+            assert_eq!(index.list_accessed_files(), [file]);
             index.release_file(file);
         }
         assert!(!index.is_locked(file));

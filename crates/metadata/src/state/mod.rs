@@ -332,6 +332,9 @@ pub(crate) fn finalize_upgrade(
     if version >= ClusterVersion(5) && get_cluster_version(transaction)? < ClusterVersion(5) {
         tables::ACCESS_TRACKING_START.put_row(transaction, &(), &now);
     }
+    if version.is_current() && !get_cluster_version(transaction)?.is_current() {
+        tables::MOVE_TRACKING_START.put_row(transaction, &(), &now);
+    }
     Ok(raise_cluster_version(transaction, version)?)
 }
 
@@ -402,6 +405,9 @@ fn apply_change(
         Change::SetStriping(request) => encode_response(namespace::set_striping(transaction, &request, now)),
         Change::StartMigration(request) => {
             namespace::get_regular_file(transaction, request.file)?;
+            if request.placement.pool.is_some() {
+                policy::record_move(transaction, request.file, now)?;
+            }
             encode_response(stripefs_controller_state::start_migration(transaction, &request))
         }
         Change::PauseMigrations(request) => {
@@ -517,6 +523,7 @@ fn apply_once(
     let names = if is_version_4 { change.list_removed_names() } else { Vec::new() };
     let changed_file = change.get_changed_file().filter(|_| is_version_4);
     let apply = |transaction: &mut dyn Transaction| {
+        changed_file.map_or(Ok(()), |file| policy::check_not_purged(transaction, file))?;
         for file in
             namespace::directory::find_named_files(transaction, &names)?.into_iter().chain(changed_file)
         {

@@ -85,6 +85,14 @@ pub(crate) const TRASH_QUEUES: Table<(AccountKey, u64), QueuedFile> = Table::new
 pub(crate) const POLICIES: Table<Bytes, Policy> = Table::new(65);
 /// Since when opens set access times. A cluster that has never had an earlier version lacks this row.
 pub(crate) const ACCESS_TRACKING_START: Table<(), stripefs_layout::Timestamp> = Table::new(66);
+/// The last rename of each directory, and the last request to migrate each regular file to a pool.
+pub(crate) const MOVE_TIMES: Table<FileId, stripefs_layout::Timestamp> = Table::new(75);
+/// The finalization of version 6, unless the cluster has never had an earlier one.
+pub(crate) const MOVE_TRACKING_START: Table<(), stripefs_layout::Timestamp> = Table::new(76);
+/// The highest access time that a read has set. It is in the future after a step back of the clock.
+pub(crate) const MAX_RECORDED_ACCESS: Table<(), stripefs_layout::Timestamp> = Table::new(77);
+/// The files whose last removal was a purge.
+pub(crate) const PURGED_FILES: Table<FileId, ()> = Table::new(78);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Counters {

@@ -215,6 +215,13 @@ pub async fn restore_metadata(
     ));
     let restored = block_in_place(|| restore.finish_restore(&runtime, reports, report_file))?;
     block_in_place(|| restored.state.found_cluster(address, &other_addresses, restored.term))?;
+    if !restored.suspended_policies.is_empty() {
+        print_diagnostic(format_args!(
+            "stripefs: the backup's policies are suspended, because they may have been removed since; \
+             `stripefs policy run NAME` resumes each: {}",
+            join_items(restored.suspended_policies.iter().map(escape_text), ", ")
+        ));
+    }
     Ok(UnlistedLosses {
         has_lost_domains: restored.has_lost_domains,
         has_unread_copies: restored.has_unread_copies,

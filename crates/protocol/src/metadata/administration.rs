@@ -86,6 +86,8 @@ define_requests! {
         RunPolicy => u64,
         ListPolicies => Vec<PolicyStatus>,
         PreviewPolicy => PolicyPreview,
+        GetRestoreRetention => Option<RestoreRetention>,
+        EndRestoreRetention => (),
     }
 }
 

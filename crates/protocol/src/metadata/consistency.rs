@@ -1,7 +1,7 @@
 //! The comparison of layouts with what targets hold.
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{FileId, ObjectId, ReplicaId, ShardId, TargetId};
+use stripefs_layout::{FileId, ObjectId, ReplicaId, ServerId, ShardId, TargetId};
 
 /// Where the check of a target continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ impl CheckCursor {
 pub struct CheckTarget {
     pub target: TargetId,
     pub cursor: CheckCursor,
-    /// Starts the rebuild of missing replicas and the deletion of orphaned ones.
+    /// Starts the rebuild of missing replicas and the deletion of orphaned ones, except those of a [`RestoreRetention`].
     pub repairs: bool,
 }
 
@@ -85,3 +85,25 @@ pub struct ReferringPrimaries {
 
 /// Why the target gave no answer. It is not a `MetadataError`, which a client would retry.
 pub type CheckFailure = String;
+
+/// What a repetition of the last metadata restore may need.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoreRetention {
+    /// The orphaned replicas up to this ID are not deleted.
+    pub last_replica: ReplicaId,
+    /// The servers that have a disk which the restore has not used.
+    pub absent_servers: Vec<ServerId>,
+}
+
+impl RestoreRetention {
+    pub fn includes_finding(&self, finding: &Inconsistency) -> bool {
+        finding.kind == InconsistencyKind::Orphaned && finding.replica <= self.last_replica
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRestoreRetention;
+
+/// Makes the retained replicas ordinary orphans. Needs version 6.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EndRestoreRetention;

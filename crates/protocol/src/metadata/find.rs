@@ -58,46 +58,6 @@ impl FilterExtension {
     }
 }
 
-/// Returns whether `byte` matches the first element of `pattern`, which is no `*`, and the elements after it.
-fn match_element(pattern: &[u8], byte: u8) -> Option<(bool, &[u8])> {
-    match pattern {
-        [b'?', rest @ ..] => return Some((true, rest)),
-        [b'\\', literal, rest @ ..] => return Some((*literal == byte, rest)),
-        [b'[', class @ ..] => {
-            let is_negated = matches!(class.first(), Some(b'!' | b'^'));
-            let class = &class[usize::from(is_negated)..];
-            // A `]` in the first position is a member.
-            if let Some(index) = class.iter().skip(1).position(|&member| member == b']') {
-                let (mut members, mut is_member) = (&class[..=index], false);
-                while let [first, b'-', last, rest @ ..] | [first @ last, rest @ ..] = members {
-                    (is_member, members) = (is_member || (*first..=*last).contains(&byte), rest);
-                }
-                return Some((is_member != is_negated, &class[index + 2..]));
-            }
-        }
-        _ => {}
-    }
-    pattern.split_first().map(|(&literal, rest)| (literal == byte, rest))
-}
-
-/// Returns whether `name` matches a shell pattern with `*`, `?`, `[...]` and `\`, byte by byte.
-pub fn matches_pattern(mut pattern: &[u8], mut name: &[u8]) -> bool {
-    // What follows the last `*`, and the part of the name that it has not taken.
-    let mut fallback = None;
-    while let Some((&byte, name_rest)) = name.split_first() {
-        if let [b'*', rest @ ..] = pattern {
-            (pattern, fallback) = (rest, Some((rest, name)));
-        } else if let Some((true, rest)) = match_element(pattern, byte) {
-            (pattern, name) = (rest, name_rest);
-        } else if let Some((rest, [_, untaken @ ..])) = fallback {
-            (pattern, name, fallback) = (rest, untaken, Some((rest, untaken)));
-        } else {
-            return false;
-        }
-    }
-    pattern.iter().all(|&element| element == b'*')
-}
-
 /// The entries of `directory` whose cookie is above `after` and at most `last`, and their trees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SearchCursor {
@@ -149,27 +109,4 @@ pub struct FoundEntry {
     /// `None` if it depends on the size or time of a file with writers. The client library resolves that.
     pub is_match: Option<bool>,
     pub subtree: SubtreeStatus,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn patterns_match_as_in_a_shell() {
-        for (pattern, matching, other) in [
-            ("*.nc", ".a.nc.nc", "a.nc4"),
-            ("a*b*c", "abxbc", "abxb"),
-            ("?*", "x", ""),
-            ("r[0-9x]", "rx", "r-"),
-            ("[!a-c]", "d", "b"),
-            ("[]a]", "]", "b"),
-            ("[a-]", "-", "b"),
-            ("a[", "a[", "a"),
-            ("\\*", "*", "a"),
-        ] {
-            let results = [matching, other].map(|name| matches_pattern(pattern.as_bytes(), name.as_bytes()));
-            assert_eq!(results, [true, false], "{pattern}");
-        }
-    }
 }

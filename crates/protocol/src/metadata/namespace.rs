@@ -273,13 +273,16 @@ pub struct Created {
     pub grant: Option<LayoutGrant>,
 }
 
+/// In the mask of an [`Open`], it stands for `O_NOATIME`. A leader of 0.5.0 refuses it with `InvalidArgument`.
+pub const NO_ACCESS_TIME_FLAG: u8 = 8;
+
 /// Checks the permissions of a regular file and takes a layout lock on it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Open {
     pub user: User,
     pub session: SessionId,
     pub file: FileId,
-    /// As in [`CheckAccess`].
+    /// As in [`CheckAccess`], and optionally [`NO_ACCESS_TIME_FLAG`].
     pub mask: u8,
     /// Has an unexpired lease on the file when the call begins. An open for reading then needs no quorum.
     pub holder: Option<super::LeaseHolder>,

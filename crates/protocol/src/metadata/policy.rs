@@ -76,6 +76,16 @@ pub struct PolicyRun {
     pub error: Option<String>,
 }
 
+impl PolicyRun {
+    /// The `error` of the run with which a metadata restore suspends a rule. A state of version 5 has no other field for
+    /// that. Stored rows have this text, so it must not change.
+    pub const SUSPENSION_ERROR: &str = "suspended by a metadata restore until `stripefs policy run`";
+
+    pub fn is_suspension(&self) -> bool {
+        self.error.as_deref() == Some(Self::SUSPENSION_ERROR)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PolicyStatus {
     pub name: String,

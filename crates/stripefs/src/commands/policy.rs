@@ -1,6 +1,6 @@
 //! `stripefs policy`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::ops::RangeInclusive;
 use std::os::unix::ffi::OsStrExt;
@@ -19,7 +19,7 @@ use stripefs_terminal::output::{
 };
 use stripefs_terminal::size::format_size;
 
-use super::inspection::find::{parse_age, parse_size_range};
+use super::inspection::find::{build_pattern_parser, format_age, parse_age, parse_size_range};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const DEFAULT_INTERVAL_SECONDS: u32 = 3600;
@@ -41,7 +41,7 @@ enum Action {
 #[derive(Args)]
 #[command(after_help = "Examples:
   stripefs policy add scratch purge /mnt/scratch --age 30d
-  stripefs policy add outputs archive /mnt/scratch/projects --age 1h --name *.nc
+  stripefs policy add outputs archive /mnt/scratch/projects --age 1h --name '*.nc'
   stripefs policy add space release /mnt/scratch --high 90 --low 80
   stripefs policy add cold migrate /mnt/scratch --pool flash --to disk --age 7d")]
 pub struct AddArguments {
@@ -54,17 +54,17 @@ pub struct AddArguments {
     /// Neither changed nor read for this long, in days or with a suffix s, m, h, d, w or y; `archive` ignores reads
     #[arg(long, value_parser = parse_seconds, required_if_eq("action", "purge"))]
     age: Option<u32>,
-    /// The time between runs, and before the first [default: 1h, and 1m for `release`]
-    #[arg(long, value_name = "AGE", value_parser = parse_seconds)]
+    /// The time between runs, and before the first, with a suffix s, m, h, d, w or y [default: 1h, and 1m for `release`]
+    #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
     interval: Option<u32>,
     /// The owner's name or ID
     #[arg(short, long, value_parser = parse_user)]
     user: Option<u32>,
-    /// Larger than (+) or smaller than (-) SIZE
-    #[arg(short, long, value_name = "[+-]SIZE", allow_hyphen_values = true, value_parser = parse_size_range)]
+    /// Larger than (+) or smaller than (-) SIZE, or exactly that many bytes
+    #[arg(short, long, value_name = "[+-]SIZE", allow_hyphen_values = true, value_parser = parse_size_condition)]
     size: Option<RangeInclusive<u64>>,
-    /// The file's name matches this shell pattern
-    #[arg(short, long, value_name = "PATTERN")]
+    /// The file's name matches this shell pattern of *, ? and [...], without classes such as [:digit:]
+    #[arg(short, long, value_name = "PATTERN", value_parser = build_pattern_parser())]
     name: Option<OsString>,
     /// The file has data in this pool; the watermarks of `release` then apply to that pool
     #[arg(short, long)]
@@ -93,6 +93,8 @@ pub enum PolicyCommand {
     /// Remove a rule, and stop its run
     Remove { policy: String },
     /// Run a rule now, and wait until it has removed its files or queued their migrations
+    ///
+    /// This also resumes a rule that a metadata restore has suspended.
     #[command(after_help = "Examples:
   stripefs policy run --dry-run scratch")]
     Run {
@@ -108,6 +110,25 @@ pub enum PolicyCommand {
 
 fn parse_seconds(text: &str) -> Result<u32> {
     parse_age(text)?.try_into().ok().context("expected less than 136 years")
+}
+
+fn parse_interval(text: &str) -> Result<u32> {
+    let seconds = parse_seconds(text)?;
+    ensure!(
+        text.ends_with(char::is_alphabetic),
+        "the interval needs a unit, as in {text}s, {text}m, {text}h or {text}d"
+    );
+    Ok(seconds)
+}
+
+/// Refuses the rounding of `find`, by which `1G` is every size from 1 byte to 1 GiB.
+fn parse_size_condition(text: &str) -> Result<RangeInclusive<u64>> {
+    let range = parse_size_range(text)?;
+    ensure!(
+        text.starts_with(['+', '-']) || range.start() == range.end(),
+        "the size needs a sign: +{text} selects larger files, and -{text} smaller ones"
+    );
+    Ok(range)
 }
 
 impl AddArguments {
@@ -140,7 +161,7 @@ impl AddArguments {
             pool: self.pool,
         };
         let (interval, administration) =
-            (format_seconds(rule.interval_seconds), access.get_client().await?.get_administration());
+            (format_age(rule.interval_seconds), access.get_client().await?.get_administration());
         administration
             .call_with_id(|id| AddPolicy { id, name: self.policy, rule })
             .await
@@ -149,10 +170,6 @@ impl AddArguments {
             "added; its first run is in {interval}, and `policy run --dry-run` shows what it selects now"
         ))
     }
-}
-
-fn format_seconds(seconds: u32) -> String {
-    format_duration(Duration::from_secs(seconds.into()))
 }
 
 fn get_action_name(action: &PolicyAction) -> &'static str {
@@ -197,12 +214,16 @@ fn convert_to_json(policy: &PolicyStatus) -> serde_json::Value {
         "age_seconds": policy.rule.age_seconds,
         "interval_seconds": policy.rule.interval_seconds,
         "options": serde_json::Map::from_iter(options),
+        "is_suspended": policy.last_run.as_ref().is_some_and(PolicyRun::is_suspension),
         "last_run": last_run,
     })
 }
 
 fn describe_last_run(policy: &PolicyStatus) -> String {
     let Some(run) = policy.last_run.as_ref() else { return "-".into() };
+    if run.is_suspension() {
+        return PolicyRun::SUSPENSION_ERROR.into();
+    }
     let age = format_duration(SystemTime::now().duration_since(run.end_time.into()).unwrap_or_default());
     let error = run.error.as_ref().map(|error| format!(", failed: {error}")).unwrap_or_default();
     escape_text(format!("{age} ago: {} files, {}{error}", run.file_count, format_size(run.bytes)))
@@ -216,8 +237,8 @@ fn print_policies(policies: &[PolicyStatus]) -> Result<()> {
             escape_text(&policy.name),
             get_action_name(&policy.rule.action).into(),
             policy.path.as_ref().map_or_else(|| "(deleted)".into(), escape_text),
-            format_seconds(policy.rule.age_seconds),
-            format_seconds(policy.rule.interval_seconds),
+            format_age(policy.rule.age_seconds),
+            format_age(policy.rule.interval_seconds),
             if options.is_empty() { "-".into() } else { escape_text(options) },
             describe_last_run(policy),
         ]
@@ -232,8 +253,13 @@ fn print_policies(policies: &[PolicyStatus]) -> Result<()> {
 /// Prints the files that a run would select, and returns their count and bytes.
 async fn preview_policy(administration: &Administration, name: &str, is_json: bool) -> Result<(u64, u64)> {
     let (mut file_count, mut total_bytes) = (0, 0_u64);
-    let mut print_file = |path: &[u8], bytes: u64| {
-        (file_count, total_bytes) = (file_count + 1, total_bytes.saturating_add(bytes));
+    let mut counted_files = HashSet::new();
+    let mut print_file = |path: &[u8], &PolicyCandidate { file, bytes, .. }: &PolicyCandidate| {
+        file_count += 1;
+        // A file with several links is listed for each.
+        if counted_files.insert(file) {
+            total_bytes = total_bytes.saturating_add(bytes);
+        }
         print_line(match is_json {
             true => escape_control_characters(
                 &json!({ "path": String::from_utf8_lossy(path), "stored_bytes": bytes }).to_string(),
@@ -249,7 +275,7 @@ async fn preview_policy(administration: &Administration, name: &str, is_json: bo
         cursors.extend(page.cursors.iter().copied().map(Some));
         let mut files = page.candidates.iter().zip(paths);
         match required_bytes {
-            None => files.try_for_each(|(candidate, path)| print_file(&path, candidate.bytes))?,
+            None => files.try_for_each(|(candidate, path)| print_file(&path, candidate))?,
             Some(0) if selection.is_none() => break,
             Some(bytes) => {
                 release_paths.extend(files.map(|(candidate, path)| (candidate.file, path)));
@@ -258,7 +284,7 @@ async fn preview_policy(administration: &Administration, name: &str, is_json: bo
         }
     }
     for candidate in selection.map(ReleaseSelection::into_candidates).unwrap_or_default() {
-        print_file(&release_paths[&candidate.file], candidate.bytes)?;
+        print_file(&release_paths[&candidate.file], &candidate)?;
     }
     Ok((file_count, total_bytes))
 }

@@ -2,6 +2,7 @@
 
 mod archived_files;
 mod membership;
+mod policies;
 mod repetition;
 
 use std::collections::BTreeMap;
@@ -266,7 +267,7 @@ fn every_byte_survives_writes_a_drain_restripes_and_releases_after_the_backup() 
     cluster.release_files("mnt/0/later");
     cluster.run_command("wait");
     // A restore keeps the objects that a release had not freed yet.
-    let findings = cluster.build_command("fsck --json --repair").output().unwrap().stdout;
+    let findings = cluster.build_command("fsck --json --repair --discard-retained").output().unwrap().stdout;
     for line in findings.lines().map(Result::unwrap) {
         assert!(line.contains("\"orphaned\"") || line.contains("summary"), "{line}");
     }

@@ -113,7 +113,9 @@ fn find_selects_files_by_the_servers_of_their_replicas_and_shards() {
     for name in ["copies", "coded"] {
         fs::write(cluster.get_path(0, name), generate_data(0, 16 * MIB)).unwrap();
     }
-    // Two servers have the replicas of `coded`, and all three have its shards.
+    cluster.run_command("server add");
+    cluster.run_command("wait");
+    // Two servers have the replicas of `coded`, and the first three have its shards.
     for (servers, expected_count) in [("0", 2), ("1", 2), ("2", 1), ("2,7-9", 1), ("3", 0)] {
         let output = cluster.run_command(&format!("find mnt/0 --ost {servers} -0"));
         assert_eq!(sort_paths(&output), ["mnt/0/coded", "mnt/0/copies"][..expected_count], "{servers}");

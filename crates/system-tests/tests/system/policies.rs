@@ -1,10 +1,14 @@
 //! Access times, and the rules that the cluster runs by itself.
 
+mod uses;
+
+use std::convert::Infallible;
 use std::time::Duration;
 
 use stripefs_client::*;
+use stripefs_controller_state::version::CLUSTER_VERSION;
 use stripefs_engine::Store;
-use stripefs_layout::MIB;
+use stripefs_layout::{MIB, ServerId};
 use stripefs_metadata::MetadataOptions;
 use stripefs_protocol::metadata::*;
 use tokio::time::sleep;
@@ -28,6 +32,21 @@ impl Setup {
     async fn start_in(cluster: Cluster) -> Self {
         let (client, shared) = create_shared_directory(&cluster).await;
         Self { cluster, client, shared }
+    }
+
+    /// New files of the shared directory are in the pool `flash`. The other pool is `disk`.
+    async fn start_with_pools() -> Self {
+        let set_pool = |host, options: &mut stripefs_storage::StorageOptions| {
+            options.pool = Some(if host <= 2 { "flash" } else { "disk" }.into())
+        };
+        let setup = Self::start_in(Cluster::start_with(MetadataOptions::default(), set_pool).await).await;
+        let placement = Placement { pool: Some("flash".into()), ..Placement::default() };
+        setup
+            .client
+            .set_striping(ROOT, setup.shared, Some(Striping { placement, ..Striping::default() }))
+            .await
+            .unwrap();
+        setup
     }
 
     fn build_rule(&self, action: PolicyAction, age_seconds: u64) -> PolicyRule {
@@ -119,15 +138,24 @@ async fn a_read_sets_an_old_access_time_once_and_changes_nothing_else() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_file_counts_as_unread_since_before_the_finalization() {
+async fn no_file_of_version_4_counts_as_unread_since_before_the_upgrade() {
     let options = MetadataOptions { starts_unfinalized: true, ..Default::default() };
     let setup = Setup::start_in(Cluster::start_with(options, |_, _| {}).await).await;
     setup.write_old_file("file").await;
-    read_file(&setup.client, "/shared/file").await;
-    assert!(setup.add_policy("purge", setup.build_rule(PolicyAction::Purge, 1)).await.is_err());
+    let extension = FilterExtension { access_seconds: Some(i64::MIN..=-1), ..Default::default() };
+    assert_eq!(setup.find_names(extension.clone()).await, ["file"]);
+    let consensus = &setup.cluster.consensus;
+    consensus.set_leader(None, Default::default());
+    let mut state = consensus.take_snapshot();
+    _ = state.update_rows(|transaction| {
+        CLUSTER_VERSION.put_row(transaction, &(), &4);
+        Ok::<_, Infallible>(())
+    });
+    consensus.replace_state(state);
+    setup.cluster.restart_metadata();
+    assert!(setup.find_names(extension.clone()).await.is_empty());
     sleep_seconds(30).await;
     setup.client.get_administration().call(FinalizeUpgrade).await.unwrap();
-    let extension = FilterExtension { access_seconds: Some(i64::MIN..=-1), ..Default::default() };
     assert!(setup.find_names(extension).await.is_empty());
 }
 
@@ -266,29 +294,27 @@ async fn archived_files_are_released_between_the_watermarks_and_the_oldest_first
 
 #[tokio::test(start_paused = true)]
 async fn unused_files_migrate_to_another_pool() {
-    let set_pool = |host, options: &mut stripefs_storage::StorageOptions| {
-        options.pool = Some(if host <= 2 { "flash" } else { "disk" }.into())
-    };
-    let setup = Setup::start_in(Cluster::start_with(MetadataOptions::default(), set_pool).await).await;
-    let placement = Placement { pool: Some("flash".into()), ..Placement::default() };
-    setup
-        .client
-        .set_striping(ROOT, setup.shared, Some(Striping { placement, ..Striping::default() }))
-        .await
-        .unwrap();
+    let setup = Setup::start_with_pools().await;
     let build_rule =
         |pool: &str| setup.build_rule(PolicyAction::Migrate { destination_pool: pool.into() }, AGE_SECONDS);
     assert!(setup.add_policy("cold", build_rule("absent")).await.is_err());
     setup.add_policy("cold", build_rule("disk")).await.unwrap();
     for name in ["old", "new"] {
         write_file(&setup.client, ALICE, &format!("/shared/{name}"), 1, 3).await;
-        sleep_seconds(AGE_SECONDS - 10).await;
+        sleep_seconds(AGE_SECONDS - 3).await;
     }
     for (pool, expected) in [("flash", "new"), ("disk", "old")] {
         assert_eq!(
             setup.find_names(FilterExtension { pool: Some(pool.into()), ..Default::default() }).await,
             [expected]
         );
+    }
+    let filter = FileFilter { servers: vec![ServerId(99)..=ServerId(99)], ..FileFilter::default() };
+    for (filter, pool) in [(filter, None), (FileFilter::default(), Some("Flash".into()))] {
+        let request = FindFiles { user: ROOT.clone(), root: setup.shared, cursor: None, filter };
+        let result =
+            setup.client.find_files_extended(request, FilterExtension { pool, ..Default::default() }).await;
+        assert!(result.unwrap_err().to_string().contains("no storage server"));
     }
     assert_eq!(read_file(&setup.client, "/shared/old").await, [(1, 3 * UNIT)]);
     assert_eq!(setup.get_status().await.last_run.unwrap().file_count, 0, "a file is moved again");

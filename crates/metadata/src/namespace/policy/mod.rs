@@ -1,25 +1,31 @@
 //! The stored policies, and the commands that change and apply them.
 
+mod last_use;
 mod selection;
 #[cfg(test)]
 mod tests;
 
 use bytes::Bytes;
+pub(crate) use last_use::record_move;
 pub(crate) use selection::Selector;
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{Transaction, View};
-use stripefs_controller_state::{check_placement, start_archive_action, start_migration};
+use stripefs_controller_state::{
+    check_placement, get_cluster_version, start_archive_action, start_migration,
+};
 use stripefs_layout::{ClientId, FileId, Placement, Timestamp};
 use stripefs_protocol::metadata::*;
 
 use super::access_times::compute_resolution;
-use super::rename::is_ancestor;
+use super::inode::EntryPosition;
 use super::unlink::unlink_entry;
-use super::{describe_file, find_entry, get_inode};
+use super::{Inode, describe_file, find_entry, get_inode};
 use crate::failure::{Result, require_condition};
-use crate::state::tables::POLICIES;
+use crate::state::tables::{INODES, MOVE_TIMES, POLICIES, PURGED_FILES};
 
 const MAX_POLICY_COUNT: usize = 1024;
+/// Bounds the error in the order of a release that has no age.
+const RELEASE_RESOLUTION_SECONDS: u32 = 3600;
 pub(super) const ROOT_USER: &User = &User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,11 +62,16 @@ impl Policy {
     /// The first run waits too, which leaves the time for a dry run.
     pub fn is_scheduled(&self, now: Timestamp) -> bool {
         self.get_idle_seconds(now) >= self.rule.interval_seconds.into()
+            && !self.last_run.as_ref().is_some_and(PolicyRun::is_suspension)
     }
 
     /// Returns how far an access time may lag for this rule.
     pub fn get_resolution_seconds(&self) -> u32 {
-        compute_resolution((self.rule.action == PolicyAction::Purge).then_some(self.rule.age_seconds))
+        match (&self.rule.action, self.rule.age_seconds) {
+            (PolicyAction::Release { .. }, 0) => RELEASE_RESOLUTION_SECONDS,
+            (PolicyAction::Archive, _) | (_, 0) => compute_resolution(None),
+            (_, age_seconds) => compute_resolution(Some(age_seconds)),
+        }
     }
 
     fn save_policy(&self, transaction: &mut dyn Transaction) {
@@ -160,6 +171,60 @@ pub(crate) fn finish_run(
     Ok(())
 }
 
+/// Keeps each rule from running until it is requested, and returns their names. The backup that has them may precede
+/// their removal.
+pub(crate) fn suspend_policies(transaction: &mut dyn Transaction, now: Timestamp) -> Result<Vec<String>> {
+    let policies = list_policies(transaction)?;
+    for policy in &policies {
+        let (request_number, error) = (policy.request_number, Some(PolicyRun::SUSPENSION_ERROR.into()));
+        let run = PolicyRun { request_number, end_time: now, error, ..PolicyRun::default() };
+        Policy { last_run: Some(run), ..policy.clone() }.save_policy(transaction);
+    }
+    Ok(policies.into_iter().map(|policy| policy.name).collect())
+}
+
+/// Fails with `StaleHandle` if a purge has removed the last name of `file`. Nobody had it open then, so the request
+/// follows an earlier lookup, which its caller repeats after that error.
+pub(crate) fn check_not_purged(view: &dyn View, file: FileId) -> Result<()> {
+    let is_purged = PURGED_FILES.get_row(view, &file)?.is_some()
+        && INODES.get_row(view, &file)?.is_none_or(|inode| inode.first_link.is_none());
+    require_condition(!is_purged, FileError::StaleHandle)
+}
+
+/// Deletes the policies' rows about `file`, which has no name.
+pub(super) fn forget_file(transaction: &mut dyn Transaction, file: FileId) -> Result<()> {
+    // Few files have a row, and the deletion of an absent one would still be written.
+    if MOVE_TIMES.get_row(transaction, &file)?.is_some() {
+        MOVE_TIMES.delete_row(transaction, &file);
+    }
+    if PURGED_FILES.get_row(transaction, &file)?.is_some() {
+        PURGED_FILES.delete_row(transaction, &file);
+    }
+    Ok(())
+}
+
+/// Removes one name of `file`, and returns whether the run's report counts its bytes.
+fn purge_name(
+    transaction: &mut dyn Transaction,
+    (position, name): (EntryPosition, &Name),
+    file: FileId,
+    now: Timestamp,
+) -> Result<bool> {
+    let inode = get_inode(transaction, file)?;
+    let change_time = inode.change_time;
+    last_use::preserve_move_bound(transaction, position.0)?;
+    let is_orphan = unlink_entry(transaction, position, inode, Some((ROOT_USER, name)), now)?.is_some();
+    if !get_cluster_version(transaction)?.is_current() {
+        return Ok(true);
+    } else if is_orphan {
+        PURGED_FILES.put_row(transaction, &file, &());
+    } else {
+        // A new change time would count as a use of the file's other names.
+        Inode { change_time, ..get_inode(transaction, file)? }.save_inode(transaction);
+    }
+    Ok(is_orphan)
+}
+
 /// Applies the policy to those files of `batch` that it still selects, and returns them with their bytes. That check
 /// is what protects a file that was written, replaced or moved since the scan.
 pub(crate) fn apply_policy(
@@ -170,24 +235,24 @@ pub(crate) fn apply_policy(
 ) -> Result<Vec<(FileId, u64)>> {
     let policy = identity.get_policy(transaction)?;
     // After a step back of the clock, `start_time` is in the future, and a file that was just changed would seem old.
-    let selector = Selector::new(transaction, &policy, identity.start_time.min(now))?;
-    let (root, mut files) = (get_inode(transaction, policy.rule.directory)?, Vec::new());
+    let mut selector = Selector::for_command(transaction, &policy, identity.start_time.min(now))?;
+    get_inode(transaction, policy.rule.directory)?;
+    let mut files = Vec::new();
     // The callee needs none, since this command runs once.
     let id = RequestId { client: ClientId(0), number: 0, watermark: 0 };
     for (parent, name, file) in batch {
         let Some(entry) = find_entry(transaction, *parent, name)?.filter(|entry| entry.file == *file) else {
             continue;
         };
-        let is_in_tree = root.file == FileId::ROOT || is_ancestor(transaction, &root, *parent)?;
-        let Some(candidate) = selector.select_file(transaction, *parent, name, *file)?.filter(|_| is_in_tree)
-        else {
+        let Some(mut candidate) = selector.select_file(transaction, *parent, name, *file)? else {
             continue;
         };
         let (file, bandwidth_limit) = (*file, None);
         let result = match &policy.rule.action {
             PolicyAction::Purge => {
-                let inode = get_inode(transaction, file)?;
-                unlink_entry(transaction, (*parent, entry.cookie), inode, Some((ROOT_USER, name)), now)?;
+                if !purge_name(transaction, ((*parent, entry.cookie), name), file, now)? {
+                    candidate.bytes = 0;
+                }
                 Ok(())
             }
             PolicyAction::Migrate { destination_pool } => {

@@ -3,15 +3,16 @@
 use std::collections::BTreeSet;
 
 use stripefs_consensus::View;
+use stripefs_controller_state::get_cluster_version;
 use stripefs_controller_state::record::archive::ArchiveJob;
 use stripefs_controller_state::record::tables::{FILES, MIGRATIONS};
 use stripefs_controller_state::record::{FileRecord, SealState};
 use stripefs_layout::{FileId, TargetId, Timestamp};
 use stripefs_protocol::metadata::*;
 
+use super::last_use::UseHistory;
 use super::{Policy, ROOT_USER};
 use crate::failure::Result;
-use crate::namespace::access_times::{compute_max_lag, compute_resolution, get_tracking_start};
 use crate::namespace::find::{list_pool_targets, list_targets};
 use crate::namespace::imports::find_publication_time;
 use crate::namespace::{Inode, find_files};
@@ -22,7 +23,9 @@ pub(crate) struct Selector<'a> {
     policy: &'a Policy,
     /// A file whose last use is earlier has the rule's age.
     cutoff_seconds: i64,
-    tracking_start: i64,
+    history: UseHistory<'a>,
+    /// Selects as a command of cluster version 5 must.
+    is_version_5: bool,
     source_targets: Option<BTreeSet<TargetId>>,
     destination_targets: BTreeSet<TargetId>,
 }
@@ -39,7 +42,8 @@ impl<'a> Selector<'a> {
         Ok(Self {
             policy,
             cutoff_seconds,
-            tracking_start: get_tracking_start(view)?,
+            history: UseHistory::new(view, policy, now)?,
+            is_version_5: false,
             source_targets: policy
                 .rule
                 .pool
@@ -53,20 +57,8 @@ impl<'a> Selector<'a> {
         })
     }
 
-    /// The change time covers a file that was just copied in with its old times.
-    fn compute_last_use(&self, inode: &Inode, record: &FileRecord) -> i64 {
-        let change_seconds = record.modification_time.max(record.change_time).max(inode.change_time).seconds;
-        let access_seconds = inode.access_time.seconds.max(self.tracking_start);
-        let add_lag = |resolution| access_seconds.saturating_add(compute_max_lag(resolution).into());
-        match self.policy.rule.action {
-            PolicyAction::Archive => change_seconds,
-            // The latest time at which a read may have left no trace. Before this rule, the resolution may have been a day.
-            PolicyAction::Purge => {
-                let earlier_bound = add_lag(compute_resolution(None)).min(self.policy.creation_time.seconds);
-                change_seconds.max(earlier_bound).max(add_lag(self.policy.get_resolution_seconds()))
-            }
-            _ => change_seconds.max(access_seconds),
-        }
+    pub(super) fn for_command(view: &dyn View, policy: &'a Policy, now: Timestamp) -> Result<Self> {
+        Ok(Self { is_version_5: !get_cluster_version(view)?.is_current(), ..Self::new(view, policy, now)? })
     }
 
     /// Returns the rows of `file` if it meets the conditions that do not depend on the action or the time.
@@ -77,7 +69,8 @@ impl<'a> Selector<'a> {
         file: FileId,
     ) -> Result<Option<(Inode, FileRecord)>> {
         let rule = &self.policy.rule;
-        if rule.name_pattern.as_ref().is_some_and(|pattern| !matches_pattern(&pattern.0, &name.0)) {
+        let matches = if self.is_version_5 { matches_pattern_bytes } else { matches_pattern };
+        if rule.name_pattern.as_ref().is_some_and(|pattern| !matches(&pattern.0, &name.0)) {
             return Ok(None);
         }
         Ok(INODES.get_row(view, &file)?.zip(FILES.get_row(view, &file)?).filter(|(inode, record)| {
@@ -96,7 +89,7 @@ impl<'a> Selector<'a> {
     }
 
     fn select_rows(
-        &self,
+        &mut self,
         view: &dyn View,
         parent: FileId,
         name: &Name,
@@ -116,8 +109,13 @@ impl<'a> Selector<'a> {
         };
         let is_idle =
             record.queued_migrations.is_empty() && record.migration.is_none() && record.get_fill().is_none();
-        let last_use_seconds = self.compute_last_use(inode, record);
-        let mut is_selected = needs_action && is_idle && self.has_age(last_use_seconds);
+        let Some(arrival_seconds) = self.history.find_arrival_seconds(view, parent)? else { return Ok(None) };
+        let last_use = if self.is_version_5 {
+            self.history.compute_version_5_last_use(inode, record)
+        } else {
+            self.history.compute_last_use(view, (inode, record), arrival_seconds)?
+        };
+        let mut is_selected = needs_action && is_idle && self.has_age(last_use.max_seconds);
         // An imported file has the change time of its first pass, which can precede the publication by weeks.
         if is_selected && self.policy.rule.action == PolicyAction::Purge {
             is_selected =
@@ -129,12 +127,12 @@ impl<'a> Selector<'a> {
             file: inode.file,
             bytes: record.stored_bytes,
             freed_bytes: 0,
-            last_use_seconds,
+            last_use_seconds: last_use.recorded_seconds,
         }))
     }
 
     pub(super) fn select_file(
-        &self,
+        &mut self,
         view: &dyn View,
         parent: FileId,
         name: &Name,
@@ -146,7 +144,7 @@ impl<'a> Selector<'a> {
 
     /// `count_freed_bytes` returns what a release of a file frees.
     pub fn scan_page(
-        &self,
+        &mut self,
         view: &dyn View,
         cursor: Option<SearchCursor>,
         count_freed_bytes: impl Fn(&FileRecord) -> u64,

@@ -176,7 +176,10 @@ impl Restores<'_> {
         self.progress.inc_length(files.len() as u64);
         let start_file = async |(location, state): (Location, Result<ArchiveState>)| {
             let result = match state {
-                Ok(state) if state.residency == Residency::Online => Ok(Some(state)),
+                // The request counts as a use, which keeps the policies from the file until its job starts.
+                Ok(state) if state.residency == Residency::Online => {
+                    self.access.start_restore(&location, None).await.map(|()| Some(state))
+                }
                 Ok(_) => {
                     self.access.start_restore(&location, self.arguments.bandwidth_limit).await.map(|()| None)
                 }

@@ -1,14 +1,15 @@
 //! `stripefs find`.
 
-use std::ffi::OsStr;
-use std::io::Write;
+use std::ffi::{OsStr, OsString};
+use std::io::{ErrorKind, Write};
 use std::ops::RangeInclusive;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
+use clap::builder::{OsStringValueParser, TypedValueParser};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use serde_json::json;
@@ -18,7 +19,8 @@ use stripefs_cli_common::owner::parse_user;
 use stripefs_cli_common::server_list::ServerIds;
 use stripefs_layout::Timestamp;
 use stripefs_protocol::metadata::{
-    ArchiveCondition, FileError, FileFilter, FileKind, FilterExtension, SubtreeStatus, matches_pattern,
+    ArchiveCondition, FileError, FileFilter, FileKind, FilterExtension, SubtreeStatus, check_pattern,
+    matches_pattern,
 };
 use stripefs_terminal::output::{escape_control_characters, escape_path, print_bytes};
 use stripefs_terminal::size::parse_size;
@@ -33,7 +35,7 @@ const TIME_UNITS: [(char, i64); 6] =
 #[derive(Args)]
 #[command(after_help = "Examples:
   stripefs find /mnt/scratch --user 1001 --size +1G
-  stripefs find /mnt/scratch --type f --atime +30 --ctime +30 --name *.nc
+  stripefs find /mnt/scratch --type f --atime +30 --ctime +30 --name '*.nc'
   stripefs find stripefs:/ --ost 4-7 --print0 | stripefs migrate -0")]
 pub struct FindArguments {
     /// f regular file, d directory, l symbolic link, p FIFO, s socket, b block device, c character device
@@ -54,9 +56,9 @@ pub struct FindArguments {
     /// Like --mtime, for the last change of the data or the attributes
     #[arg(short = 'C', long, value_name = "[+-]N", allow_hyphen_values = true, value_parser = parse_age_range)]
     ctime: Option<RangeInclusive<i64>>,
-    /// The last component of the path matches this shell pattern
-    #[arg(short, long, value_name = "PATTERN")]
-    name: Option<std::ffi::OsString>,
+    /// The last component of the path matches this shell pattern of *, ? and [...], without classes such as [:digit:]
+    #[arg(short, long, value_name = "PATTERN", value_parser = build_pattern_parser())]
+    name: Option<OsString>,
     /// Has a replica or a shard in this pool
     #[arg(short, long)]
     pool: Option<String>,
@@ -100,6 +102,10 @@ fn parse_archive_condition(text: &str) -> Result<ArchiveCondition> {
     })
 }
 
+pub fn build_pattern_parser() -> impl TypedValueParser<Value = OsString> {
+    OsStringValueParser::new().try_map(|pattern| check_pattern(pattern.as_bytes()).map(|()| pattern))
+}
+
 fn split_sign(text: &str) -> (&str, &str) {
     text.split_at(text.starts_with(['+', '-']).into())
 }
@@ -127,6 +133,14 @@ fn parse_age_with_unit(magnitude: &str) -> Result<(i64, i64)> {
 /// Returns seconds. A number without a suffix counts days.
 pub fn parse_age(text: &str) -> Result<i64> {
     Ok(parse_age_with_unit(text)?.0)
+}
+
+/// Returns `seconds` without rounding, in a form that [`parse_age`] accepts. The largest unit is a day.
+pub fn format_age(seconds: u32) -> String {
+    let seconds = i64::from(seconds);
+    let is_divisor = |&(_, unit): &(char, i64)| unit <= DAY_SECONDS.min(seconds) && seconds % unit == 0;
+    let (suffix, unit) = TIME_UNITS.into_iter().rfind(is_divisor).unwrap_or(TIME_UNITS[0]);
+    format!("{}{suffix}", seconds / unit)
 }
 
 /// Returns the ages in seconds. As in `find`, an age is rounded down to whole units before the comparison.
@@ -181,6 +195,21 @@ impl FindArguments {
         }
     }
 
+    /// A mount passes on only the error number of a refused filter.
+    fn explain_error(&self, error: anyhow::Error) -> anyhow::Error {
+        let is_refused = error
+            .downcast_ref::<std::io::Error>()
+            .is_some_and(|error| error.kind() == ErrorKind::InvalidInput);
+        let pool = self.pool.as_ref().map(|pool| format!("is in pool {pool:?}"));
+        let causes =
+            Vec::from_iter(pool.into_iter().chain(self.ost.as_ref().map(|_| "has an ID of --ost".into())));
+        if is_refused && !causes.is_empty() {
+            anyhow!("no storage server {}", causes.join(", or none "))
+        } else {
+            error
+        }
+    }
+
     async fn search_tree(
         &self,
         access: &FileAccess,
@@ -197,7 +226,7 @@ impl FindArguments {
             pages.extend(cursors.drain(first_index..).map(&fetch_page));
             let Some((start_path, entries)) = pages.next().await else { return Ok(()) };
             let (mut ancestors, mut output) = (Vec::<PathBuf>::new(), Vec::new());
-            for entry in entries? {
+            for entry in entries.map_err(|error| self.explain_error(error))? {
                 ancestors.truncate(entry.depth.into());
                 let name = OsStr::from_bytes(&entry.name.0);
                 let path = ancestors.last().map_or_else(|| start_path.clone(), |parent| parent.join(name));

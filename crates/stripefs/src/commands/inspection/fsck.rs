@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
@@ -17,10 +17,12 @@ use stripefs_client::Administration;
 use stripefs_layout::{ReplicaId, TargetId};
 use stripefs_node::monitoring::servers::is_server_needed;
 use stripefs_protocol::metadata::{
-    CheckCursor, CheckTarget, Inconsistency, InconsistencyKind, ListReferringPrimaries, ReplicaOwner,
-    ServerStatus,
+    CheckCursor, CheckTarget, EndRestoreRetention, GetRestoreRetention, Inconsistency, InconsistencyKind,
+    ListReferringPrimaries, ReplicaOwner, RestoreRetention, ServerStatus,
 };
 use stripefs_terminal::output::{ProgressUnit, create_progress_bar, escape_text, print_json, print_line};
+
+use crate::commands::nodes::server_checks::is_unknown_request;
 
 /// Bounds the load on the metadata leader, which compares one page for each.
 const CONCURRENT_TARGET_COUNT: usize = 8;
@@ -32,7 +34,7 @@ const EXIT_INCOMPLETE: u8 = 4;
 /// Compare the layouts with what the targets hold, while the cluster is in use
 ///
 /// Exits with 0 if they agree, 3 if a replica is missing, damaged, incomplete or orphaned, and otherwise 4 if a
-/// target could not be checked.
+/// target could not be checked. Replicas that are retained for the repetition of a metadata restore are no error.
 #[derive(Args)]
 #[command(after_help = "Examples:
   stripefs fsck
@@ -42,6 +44,9 @@ pub struct FsckArguments {
     /// Start to rebuild the missing replicas and to delete the orphaned ones
     #[arg(long)]
     repair: bool,
+    /// Also delete what a repeated metadata restore would need, on all servers; data that the last restore lacked is then lost
+    #[arg(long, requires = "repair", conflicts_with = "servers")]
+    discard_retained: bool,
     /// Print a line of JSON for each finding, and then one with the totals
     #[arg(long)]
     json: bool,
@@ -61,6 +66,7 @@ struct Totals {
     damaged_count: u64,
     incomplete_count: u64,
     orphaned_count: u64,
+    retained_count: u64,
 }
 
 struct Check<'a> {
@@ -69,6 +75,7 @@ struct Check<'a> {
     progress: ProgressBar,
     totals: RefCell<Totals>,
     servers: &'a [ServerStatus],
+    retention: Option<RestoreRetention>,
     incomplete_shards: RefCell<BTreeSet<ReplicaId>>,
     unchecked_targets: RefCell<BTreeSet<TargetId>>,
 }
@@ -90,14 +97,16 @@ impl Check<'_> {
         });
         let files = inconsistencies.iter().map(|inconsistency| inconsistency.file).collect();
         let files = NamedFile::look_up_all(self.administration, files).await?;
-        for (Inconsistency { kind, file, owner, replica, target }, named) in
-            inconsistencies.into_iter().zip(files)
-        {
+        for (finding, named) in inconsistencies.into_iter().zip(files) {
+            let Inconsistency { kind, file, owner, replica, target } = finding;
+            let is_retained =
+                self.retention.as_ref().is_some_and(|retention| retention.includes_finding(&finding));
             let totals = &mut *self.totals.borrow_mut();
             let (kind, count) = match kind {
                 InconsistencyKind::Missing => ("missing", &mut totals.missing_count),
                 InconsistencyKind::Damaged => ("damaged", &mut totals.damaged_count),
                 InconsistencyKind::Incomplete => ("incomplete", &mut totals.incomplete_count),
+                InconsistencyKind::Orphaned if is_retained => ("retained", &mut totals.retained_count),
                 InconsistencyKind::Orphaned => ("orphaned", &mut totals.orphaned_count),
             };
             *count += 1;
@@ -230,6 +239,12 @@ impl FsckArguments {
                 totals.incomplete_count
             ))?;
         }
+        if totals.retained_count > 0 {
+            print_line(format_args!(
+                "{} retained: a repetition of the metadata restore may need them, so --repair deletes them only with --discard-retained",
+                totals.retained_count
+            ))?;
+        }
         match (totals.missing_count + totals.incomplete_count + totals.orphaned_count, self.repair) {
             (0, _) => Ok(()),
             (_, false) => print_line("next: stripefs fsck --repair"),
@@ -239,6 +254,19 @@ impl FsckArguments {
 
     pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
+        if self.discard_retained {
+            retry_query(async || administration.call(EndRestoreRetention).await).await?;
+        }
+        let retention = match retry_query(async || administration.call(GetRestoreRetention).await).await {
+            Err(error) if is_unknown_request(&error) => {
+                ensure!(
+                    !self.repair,
+                    "--repair needs a metadata leader of this release, because earlier ones delete what a repeated restore needs"
+                );
+                None
+            }
+            result => result?,
+        };
         let status = administration.get_status().await?;
         let servers = if self.servers.is_empty() {
             status.servers.iter().filter(|server| server.is_up || is_server_needed(server)).collect()
@@ -257,6 +285,7 @@ impl FsckArguments {
             progress,
             totals: RefCell::default(),
             servers: &status.servers,
+            retention,
             incomplete_shards: RefCell::default(),
             unchecked_targets: RefCell::default(),
         };

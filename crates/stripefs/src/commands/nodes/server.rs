@@ -23,7 +23,7 @@ use stripefs_terminal::output::{
     ProgressUnit, create_progress_bar, escape_text, join_items, print_diagnostic, print_json, print_line,
 };
 
-use super::server_checks::{CheckArguments, list_stop_blockers};
+use super::server_checks::{CheckArguments, list_restore_blockers, list_stop_blockers};
 use crate::commands::runtime::run_async;
 use crate::commands::setup::cluster::LocalServerArguments;
 
@@ -154,7 +154,10 @@ impl DrainArguments {
         print_line(format_args!(
             "drained {names} in {:.1} s; safe to switch off",
             progress.elapsed().as_secs_f64()
-        ))
+        ))?;
+        let status = administration.get_status().await?;
+        let servers = Vec::from_iter(status.servers.iter().filter(|server| ids.contains(&server.id)));
+        list_restore_blockers(&administration, &servers).await?.iter().try_for_each(print_line)
     }
 }
 
@@ -167,6 +170,8 @@ async fn check_removal(administration: &Administration, servers: &[&ServerStatus
             "server {name:?} is up and holds {count} replicas; drain it first, or pass --force"
         );
     }
+    let reasons = list_restore_blockers(administration, servers).await?;
+    ensure!(reasons.is_empty(), "{}", reasons.join("\n  "));
     let ids = servers.iter().map(|server| server.id).collect();
     let is_data_loss = |blocker| matches!(blocker, StopBlocker::LastCopy | StopBlocker::TooFewShards);
     let reasons = list_stop_blockers(administration, ids, is_data_loss).await?;

@@ -5,13 +5,16 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
-use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_cli_common::connection::{ClusterSelector, retry_query};
 use stripefs_cli_common::named_file::NamedFile;
 use stripefs_cli_common::server_list::select_servers;
-use stripefs_client::Administration;
+use stripefs_client::{Administration, Error};
 use stripefs_layout::ServerId;
 use stripefs_node::monitoring::servers::count_replicas;
-use stripefs_protocol::metadata::{CheckServerStop, ServerState, StopBlocker};
+use stripefs_protocol::metadata::{
+    CheckCursor, CheckServerStop, CheckTarget, GetRestoreRetention, MetadataError, RestoreRetention,
+    ServerState, ServerStatus, StopBlocker,
+};
 use stripefs_terminal::output::{escape_text, print_json, print_line};
 
 use crate::commands::AlreadyReported;
@@ -53,6 +56,58 @@ pub async fn list_stop_blockers(
         .collect())
 }
 
+/// Returns whether the metadata leader has the previous release, which lacks the request.
+pub fn is_unknown_request(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Metadata(MetadataError::InvalidRequest(_))))
+}
+
+async fn may_have_retained_replica(
+    administration: &Administration,
+    server: &ServerStatus,
+    retention: &RestoreRetention,
+) -> Result<bool> {
+    for target in &server.targets {
+        let mut next = Some(CheckCursor::Stored { after: None });
+        while let Some(cursor @ CheckCursor::Stored { .. }) = next {
+            let request = CheckTarget { target: target.id, cursor, repairs: false };
+            match retry_query(async || administration.call(request.clone()).await).await? {
+                Ok(page)
+                    if page.inconsistencies.iter().any(|finding| retention.includes_finding(finding)) =>
+                {
+                    return Ok(true);
+                }
+                Ok(page) => next = page.next,
+                Err(_) if target.usage.replica_count > 0 => return Ok(true),
+                Err(_) => next = None,
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Describes those of `servers` that no file depends on, but that a repeated metadata restore may need.
+pub async fn list_restore_blockers(
+    administration: &Administration,
+    servers: &[&ServerStatus],
+) -> Result<Vec<String>> {
+    let retention = match retry_query(async || administration.call(GetRestoreRetention).await).await {
+        Err(error) if is_unknown_request(&error) => None,
+        result => result?,
+    };
+    let (Some(retention), mut reasons) = (retention, Vec::new()) else { return Ok(Vec::new()) };
+    for server in servers.iter().filter(|server| count_replicas(server) == 0) {
+        if retention.absent_servers.contains(&server.id)
+            || may_have_retained_replica(administration, server, &retention).await?
+        {
+            reasons.push(format!(
+                "{} may have data that a repetition of the metadata restore needs; keep its disks until that has run, or give the data up with `stripefs fsck --repair --discard-retained`",
+                escape_text(&server.name)
+            ));
+        }
+    }
+    Ok(reasons)
+}
+
 impl CheckArguments {
     fn print_verdict(&self, verdict: &str, reasons: &[String]) -> Result<()> {
         if self.json {
@@ -74,8 +129,10 @@ impl CheckArguments {
     }
 
     pub async fn check_destruction(self, selector: &ClusterSelector) -> Result<()> {
-        let status = selector.connect_administration().await?.get_status().await?;
+        let administration = selector.connect_administration().await?;
+        let status = administration.get_status().await?;
         let servers = select_servers(&status.servers, &self.servers)?;
+        let restore_blockers = list_restore_blockers(&administration, &servers).await?;
         let reasons = servers.into_iter().filter_map(|server| {
             let name = escape_text(&server.name);
             match (count_replicas(server), server.state) {
@@ -86,6 +143,6 @@ impl CheckArguments {
                 (count, _) => Some(format!("{name} holds {count} replicas that files depend on")),
             }
         });
-        self.print_verdict("safe to destroy", &reasons.collect::<Vec<_>>())
+        self.print_verdict("safe to destroy", &Vec::from_iter(reasons.chain(restore_blockers)))
     }
 }

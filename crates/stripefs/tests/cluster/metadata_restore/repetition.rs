@@ -201,3 +201,44 @@ fn a_repack_after_a_doubtful_restore_keeps_the_shards_that_absent_replicas_refer
     let report = cluster.restore_metadata("backups", 0..5, 3);
     assert_content(&File::open(model.get_path(cluster, &report, "file")).unwrap(), &model.0["file"].1);
 }
+
+#[test]
+fn only_an_explicit_flag_gives_up_what_a_repetition_needs() {
+    let (cluster, mut model) = (&TestCluster::start(5, 1), Model::default());
+    cluster.run_command("metadata backup backups");
+    model.create_file(cluster, "new", "-c 1 --data-count 2 --parity-count 1", 8 * MIB);
+    cluster.wait_until_quiescent();
+    let lost_servers = cluster.list_object_servers("new").remove(0);
+    let names = Vec::from_iter(lost_servers.iter().map(|server| format!("storage-{server}")));
+    let servers = Vec::from_iter((0..5).filter(|server| !lost_servers.contains(&(*server as u64))));
+    let restore_without_servers = || {
+        cluster.restore_metadata(&format!("backups --lost {}", names.join(",")), servers.clone(), 3);
+        wait_until("fsck reaches all targets", || {
+            cluster.build_command("fsck").output().unwrap().status.success()
+        });
+    };
+
+    restore_without_servers();
+    let report = cluster.run_command("fsck --repair");
+    assert!(report.contains("retained: replica") && !report.contains("next:"), "{report}");
+    let holder = report.split_once(" on ").unwrap().1.split_once(':').unwrap().0;
+    let expected = "a repetition of the metadata restore needs";
+    assert_contains(&cluster.run_command(&format!("server drain --wait {holder}")), expected);
+    for command in [
+        format!("remove {holder}"),
+        format!("safe-to-destroy {holder}"),
+        format!("safe-to-destroy {}", names[0]),
+    ] {
+        let output = cluster.build_command(&format!("server {command}")).output().unwrap();
+        assert!(!output.status.success(), "{command}");
+        assert_contains(&String::from_utf8_lossy(&[output.stdout, output.stderr].concat()), expected);
+    }
+    cluster.wait_until_quiescent();
+    model.verify_files(cluster, &cluster.restore_metadata("backups", 0..5, 0));
+
+    restore_without_servers();
+    cluster.build_command("fsck --repair --discard-retained").output().unwrap();
+    cluster.wait_until_quiescent();
+    assert_contains(&cluster.run_command("fsck"), "0 stored replicas");
+    cluster.run_command(&format!("server safe-to-destroy {}", names[0]));
+}
