@@ -21,7 +21,9 @@ mod page_readers;
 mod page_recovery;
 mod pages;
 mod parking;
+mod persistent_state;
 mod secret_directory;
+mod size_checks;
 mod state;
 mod table;
 mod truncate_growth;
@@ -49,6 +51,7 @@ pub(crate) use self::deferred_pages::count_deferred_pages;
 pub(crate) use self::invalidation::ChangeExtent;
 pub(crate) use self::page_recovery::{PageState, restore_pages};
 use self::pages::Pages;
+use self::persistent_state::PersistentState;
 pub(crate) use self::secret_directory::{DirectoryReference, SECRET_DIRECTORY, SecretDirectory};
 pub(crate) use self::state::{AppendRecord, LockHolder, WritePosition};
 use self::state::{CacheState, INFLATED_SIZE, LOCK_TIMEOUT, ReplyCondition, Version};
@@ -80,13 +83,15 @@ pub(crate) struct Context {
 pub(crate) struct KernelInode {
     file: FileId,
     context: Arc<Context>,
-    state: Mutex<CacheState>,
+    state: PersistentState,
     state_change: Notify,
     /// The first handle creates it.
     lease: OnceLock<PageLease>,
     pages: Mutex<Pages>,
     /// Shared by the mount's running calls of `sync_file_range`.
     own_sync_lock: tokio::sync::RwLock<()>,
+    /// Lets concurrent writes share a measurement of the size.
+    measurement_lock: tokio::sync::Mutex<()>,
     /// The open handles that have read pages.
     page_readers: Mutex<Vec<Weak<OpenFile>>>,
     /// A task runs the steps of `state`. It changes only under the lock of `state`.
@@ -109,12 +114,13 @@ impl KernelInode {
     fn new(file: FileId, context: Arc<Context>, state: CacheState, attributes: Option<Attributes>) -> Self {
         Self {
             file,
+            state: PersistentState::new(state, file, context.store.clone()),
             context,
-            state: Mutex::new(state),
             state_change: Notify::new(),
             lease: OnceLock::new(),
             pages: Mutex::new(Pages::new(file)),
             own_sync_lock: Default::default(),
+            measurement_lock: Default::default(),
             page_readers: Mutex::default(),
             has_update_task: AtomicBool::new(false),
             has_lock_call: AtomicBool::new(false),
@@ -181,9 +187,6 @@ impl KernelInode {
             self.lease.get_or_init(|| lease);
         }
         self.change_state(|state| {
-            if usage != HandleUse::Read {
-                state.persist_append_offsets(&self.context.store, self.file);
-            }
             state.add_handle(usage, opener);
             if usage == HandleUse::Write && file.has_many_writers() {
                 state.record_remote_writers(Instant::now());
@@ -192,7 +195,7 @@ impl KernelInode {
     }
 
     pub(crate) fn restore_append_offsets(&self, record: Record<AppendRecord>, value: AppendRecord) {
-        self.state.lock().restore_append_offsets(record, value);
+        self.state.restore_append_offsets(record, value);
     }
 
     /// Replaces the size that an earlier worker has left. It must precede the first handle.
@@ -309,8 +312,9 @@ impl KernelInode {
 
     pub(crate) fn begin_write(self: &Arc<Self>, writer: Writer, range: Range<u64>) -> PendingWrite<'_> {
         let Range { start: offset, end } = range;
-        let (id, position) = self.change_state(|state| state.begin_write(writer, range));
-        PendingWrite { inode: self, id, is_stored: false, offset, end, position }
+        let ((id, position), is_verified) = self
+            .change_state(|state| (state.begin_write(writer, range), state.is_below_measured_size(offset)));
+        PendingWrite { inode: self, id, is_stored: false, is_verified, offset, end, position }
     }
 
     /// Returns whether the kernel may have taken the `size` of a truncate from its cache.
@@ -443,6 +447,8 @@ pub(crate) struct PendingWrite<'a> {
     inode: &'a Arc<KernelInode>,
     id: u64,
     is_stored: bool,
+    /// It begins below a measured size.
+    is_verified: bool,
     /// The kernel's offsets, which differ from the file's for an append beside another mount's change.
     offset: u64,
     end: u64,

@@ -399,14 +399,8 @@ impl Connection {
     /// Returns the reply to the `LOOKUP` of `name` in the secret directory.
     pub(crate) fn resolve_own_name(&self, name: &[u8]) -> Option<Attributes> {
         let OwnCall { id, inode, mut attributes, refresh } = self.find_own_call(name)?;
-        let size = inode.upgrade().and_then(|inode| {
-            let mut state = inode.state.lock();
-            refresh.upgrade().and_then(|_| state.get_refresh_size(attributes.size)).inspect(|size| {
-                if !state.has_applied_size(*size) {
-                    state.begin_truncation(id, *size);
-                }
-            })
-        });
+        let inode = refresh.upgrade().and(inode.upgrade());
+        let size = inode.and_then(|inode| inode.state.lock().prepare_refresh_reply(id, attributes.size));
         match size {
             Some(size) => attributes.size = size,
             // It fails only if the kernel has no such inode, and so nothing to keep.

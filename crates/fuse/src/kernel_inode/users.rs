@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::time::Instant;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum HandleUse {
     Read,
     /// Opened for writing with `O_APPEND`.
@@ -16,7 +16,7 @@ pub(crate) enum HandleUse {
 }
 
 /// A thread. A handle stands in for it if its ID is unknown.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Writer {
     Thread(u32),
     Handle(u64),
@@ -28,7 +28,7 @@ impl Writer {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Users {
     reader_count: usize,
     appender_count: usize,

@@ -26,11 +26,12 @@ pub(super) enum Placement {
 pub(super) async fn find_placement(
     caller: &Caller,
     transfer: Transfer,
-    write: &PendingWrite<'_>,
+    write: &mut PendingWrite<'_>,
     has_append_flag: bool,
     is_direct: bool,
 ) -> Result<Placement> {
-    if write.position == WritePosition::Inside && !has_append_flag {
+    let is_uncertain = write.verify_position().await;
+    if write.position == WritePosition::Inside && !has_append_flag && !is_uncertain {
         return Ok(Placement::AtOffset);
     }
     // Boxed to keep the future of a parallel write small.

@@ -97,11 +97,11 @@ impl FileSystem {
             return Ok(());
         }
         let length = data.len() as u64;
-        let write = inode.begin_write(caller.to_writer(handle), offset..offset.saturating_add(length));
+        let mut write = inode.begin_write(caller.to_writer(handle), offset..offset.saturating_add(length));
         self.clear_privileges(caller, &open_file, flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID))
             .await?;
         let transfer = open_file.describe_transfer(Direction::Write, offset, length);
-        let mut placement = find_placement(caller, transfer, &write, appends, is_direct).await?;
+        let mut placement = find_placement(caller, transfer, &mut write, appends, is_direct).await?;
         match Journal::is_repeated_append(file.get_id()) {
             Some(true) if placement != Placement::Ambiguous => placement = Placement::AtEnd,
             Some(false) => placement = Placement::AtOffset,

@@ -8,11 +8,11 @@
 
 use serde::{Deserialize, Serialize};
 use stripefs_client::FileId;
-use stripefs_handover::{Persistent, Record, RecordKind, Store};
+use stripefs_handover::{Persistent, RecordKind};
 
 use super::{Bounds, CacheState};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct AppendOffsets {
     /// The sizes that an append may have read, other than an inflated one.
     pub(super) sizes: Option<Bounds>,
@@ -23,7 +23,7 @@ pub(super) struct AppendOffsets {
 }
 
 /// It is persistent because a request outlives the worker that has given the kernel its offset.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct AppendRecord {
     pub(crate) file: FileId,
     offsets: AppendOffsets,
@@ -35,43 +35,31 @@ impl Persistent for AppendRecord {
 }
 
 impl CacheState {
-    /// Keeps the offsets in `store` until the last writable handle is removed.
-    pub(crate) fn persist_append_offsets(&mut self, store: &Store, file: FileId) {
-        let value =
+    /// Returns what the next worker must find.
+    pub(crate) fn get_append_record(&self, file: FileId) -> Option<AppendRecord> {
+        let record =
             AppendRecord { file, offsets: self.append_offsets, has_appended: self.users.has_appended };
-        self.append_record.get_or_insert_with(|| (store.insert(&value), value));
+        self.has_append_record.then_some(record)
     }
 
     /// Must precede [`Self::forget_kernel_state`].
-    pub(crate) fn restore_append_offsets(&mut self, record: Record<AppendRecord>, value: AppendRecord) {
+    pub(crate) fn restore_append_offsets(&mut self, value: AppendRecord) {
         (self.append_offsets, self.users.has_appended) = (value.offsets, value.has_appended);
-        self.append_record = Some((record, value));
-    }
-
-    fn update_append_record(&mut self) {
-        let Some((record, value)) = &mut self.append_record else { return };
-        let new_value =
-            AppendRecord { offsets: self.append_offsets, has_appended: self.users.has_appended, ..*value };
-        if std::mem::replace(value, new_value) != new_value {
-            record.update(value);
-        }
+        self.has_append_record = true;
     }
 
     /// Must precede whatever gives the kernel one of `sizes`.
     pub(super) fn include_append_offsets(&mut self, sizes: Bounds) {
         self.append_offsets.sizes = Some(self.append_offsets.sizes.map_or(sizes, |old| old.include(sizes)));
-        self.update_append_record();
     }
 
     pub(super) fn set_append_continuation(&mut self, offset: Option<u64>) {
         self.append_offsets.continuation = offset;
-        self.update_append_record();
     }
 
     /// Records an append through a descriptor that was opened without `O_APPEND`.
     pub(crate) fn record_unannounced_append(&mut self) {
         self.users.has_appended = true;
-        self.update_append_record();
     }
 
     /// Returns the sizes that an append can read from now on.
@@ -103,7 +91,6 @@ impl CacheState {
     /// Requires that no append lies between its choice of an offset and its first request.
     pub(super) fn retire_old_sizes(&mut self) {
         self.append_offsets.sizes = self.get_current_append_offsets();
-        self.update_append_record();
     }
 
     pub(super) fn has_descriptors(&self) -> bool {
@@ -128,12 +115,11 @@ impl CacheState {
     pub(crate) fn classify_truncate(&mut self, request_id: u64, size: u64) -> bool {
         if self.may_be_kernel_size(size) {
             self.append_offsets.truncate_id = Some(request_id);
-            self.update_append_record();
         }
         self.append_offsets.truncate_id == Some(request_id)
     }
 
     pub(crate) fn may_be_kernel_size(&self, size: u64) -> bool {
-        self.append_offsets.sizes.is_some_and(|sizes| (sizes.min..=sizes.max).contains(&size))
+        self.append_offsets.sizes.is_some_and(|sizes| sizes.contains(size))
     }
 }

@@ -15,6 +15,7 @@
 mod append_offsets;
 mod opens;
 mod page_reads;
+mod size_checks;
 mod steps;
 mod writes;
 
@@ -22,12 +23,13 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use stripefs_client::Attributes;
-use stripefs_handover::Record;
 
 use self::append_offsets::AppendOffsets;
 pub(crate) use self::append_offsets::AppendRecord;
 use self::page_reads::AnsweredSizeChange;
 pub(super) use self::page_reads::{Release, SizeMeasurement};
+pub(super) use self::size_checks::SizeCheck;
+use self::size_checks::SizeChecks;
 pub(super) use self::steps::Step;
 use self::steps::Update;
 use self::writes::Write;
@@ -44,10 +46,10 @@ pub(super) const PARK_TIMEOUT: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Counts the reasons to update the kernel. An update covers those from before its query.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Version(u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Bounds {
     min: u64,
     max: u64,
@@ -58,13 +60,17 @@ impl Bounds {
         Self { min: value, max: value }
     }
 
+    fn contains(self, value: u64) -> bool {
+        (self.min..=self.max).contains(&value)
+    }
+
     pub(super) fn include(self, other: Self) -> Self {
         Self { min: self.min.min(other.min), max: self.max.max(other.max) }
     }
 }
 
 /// The attributes that the kernel checks itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Permissions {
     mode: u16,
     uid: u32,
@@ -79,7 +85,7 @@ impl From<&Attributes> for Permissions {
 }
 
 /// A request whose caller holds the inode lock exclusively.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum LockHolder {
     Truncate,
     /// `fallocate` or `copy_file_range`: a size change whose reply cannot lower the size.
@@ -96,7 +102,7 @@ impl LockHolder {
 }
 
 /// What the mount must do before an attribute reply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum ReplyCondition {
     None,
     /// Make the kernel discard the reply, which would replace the inflated size, or zero the bytes of a later write.
@@ -105,7 +111,7 @@ pub(super) enum ReplyCondition {
     Update(Version),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum ReplyKind {
     /// It can only raise the size.
     Extension,
@@ -120,7 +126,7 @@ enum ReplyKind {
 }
 
 /// The latest reply under the exclusive inode lock, until the kernel is known to have applied it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct UnappliedReply {
     kind: ReplyKind,
     caller: Option<Writer>,
@@ -131,6 +137,7 @@ struct UnappliedReply {
     end: u64,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct CacheState {
     users: Users,
     /// The kernel's size once it has applied all replies, unless it is inflated or unknown.
@@ -146,7 +153,9 @@ pub(super) struct CacheState {
     size_before_shrink: u64,
     needs_refresh: bool,
     append_offsets: AppendOffsets,
-    append_record: Option<(Record<AppendRecord>, AppendRecord)>,
+    /// The offsets are persistent from the first writable handle to the last.
+    has_append_record: bool,
+    size_checks: SizeChecks,
     /// Programs have descriptors before the first update, because the previous worker has opened them.
     has_restored_handles: bool,
     /// The version whose query acquires the lease, while other mounts' changes send no recall.
@@ -213,7 +222,8 @@ impl CacheState {
             size_before_shrink: 0,
             needs_refresh: false,
             append_offsets: AppendOffsets::default(),
-            append_record: None,
+            has_append_record: false,
+            size_checks: SizeChecks::default(),
             has_restored_handles: false,
             unleased_version: Some(Version::default()),
             lost_version: Version::default(),
@@ -253,7 +263,7 @@ impl CacheState {
         (self.is_size_unknown, self.is_probe_cached, self.has_restored_handles) = (true, true, true);
         self.has_been_inflated = true;
         // Version 1 of the mount's state has no such record.
-        if self.append_record.is_none() {
+        if !self.has_append_record {
             self.include_append_offsets(Bounds { min: 0, max: u64::MAX });
         }
         self.unapplied_reply = Some(UnappliedReply {
@@ -319,6 +329,7 @@ impl CacheState {
     pub(super) fn add_handle(&mut self, usage: HandleUse, opener: Writer) {
         let is_first = !self.has_handles();
         self.users.add_handle(usage);
+        self.has_append_record |= usage != HandleUse::Read;
         if usage == HandleUse::Write {
             self.users.record_write_open(opener);
         }
@@ -329,10 +340,9 @@ impl CacheState {
 
     pub(super) fn remove_handle(&mut self, usage: HandleUse) {
         self.users.remove_handle(usage);
-        if !self.users.has_writable_handles() {
-            self.append_record = None;
-        }
+        self.has_append_record &= self.users.has_writable_handles();
         if !self.has_handles() {
+            self.record_sent_size(0);
             // The attribute replies of a closed file are not displaced, so they may replace an inflated size.
             self.is_size_unknown |= std::mem::take(&mut self.is_inflated);
             (self.update, self.unleased_version) = (None, Some(self.requested_version));
@@ -392,12 +402,20 @@ impl CacheState {
         self.lock_holders.contains(&LockHolder::Truncate)
     }
 
+    fn may_get_forced_size(&self) -> bool {
+        self.pending_creation_count > 0
+            || self
+                .unapplied_reply
+                .is_some_and(|reply| matches!(reply.kind, ReplyKind::Forced { .. } | ReplyKind::Unknown))
+    }
+
     pub(super) fn needs_refresh(&self) -> bool {
         self.needs_refresh
     }
 
     /// Records a short read into the page cache, with which the kernel may lower its size.
     pub(super) fn record_end_of_file(&mut self, offset: u64) {
+        self.record_sent_size(offset);
         if offset < self.size.min {
             self.record_shrink();
             self.widen_size(offset);
@@ -436,6 +454,7 @@ impl CacheState {
             // The kernel may still have the previous size.
             ReplyCondition::Displace
         } else {
+            self.record_sent_size(size);
             ReplyCondition::None
         }
     }
@@ -454,8 +473,15 @@ impl CacheState {
         (end > self.size.min && !self.is_inflated).then(|| self.request_update())
     }
 
-    pub(super) fn begin_truncation(&mut self, call_id: u64, size: u64) {
-        self.truncations.push((call_id, size));
+    /// Precedes the reply to a call of the refresh that has queried `size`. Returns the size for that reply, or `None`
+    /// if it must be displaced.
+    pub(super) fn prepare_refresh_reply(&mut self, call_id: u64, size: u64) -> Option<u64> {
+        let size = self.get_refresh_size(size)?;
+        self.record_sent_size(size);
+        if !self.has_applied_size(size) {
+            self.truncations.push((call_id, size));
+        }
+        Some(size)
     }
 
     pub(super) fn find_truncation(&self, call_id: u64) -> Option<u64> {
@@ -494,6 +520,7 @@ impl CacheState {
         now: Instant,
     ) {
         self.permissions = Some(permissions);
+        self.record_sent_size(size);
         self.widen_size(size);
         self.record_reply(ReplyKind::Forced { size, version }, caller, now);
     }

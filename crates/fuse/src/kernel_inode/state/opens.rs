@@ -12,6 +12,7 @@ impl CacheState {
             self.request_update();
         }
         self.pending_creation_count += 1;
+        self.record_sent_size(size);
         self.widen_size(size);
     }
 

@@ -34,7 +34,7 @@ pub(crate) struct SizeMeasurement {
 }
 
 /// A size change that has its reply. Its caller drops the changed pages, and waits for those that are locked.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct AnsweredSizeChange {
     reply_time: Instant,
     /// When the kernel first discarded a refresh, which made the mount request the inode lock.

@@ -12,7 +12,7 @@ const SLOW_QUERY_DURATION: Duration = Duration::from_millis(100);
 pub(super) const MAX_SLOW_QUERY_DURATION: Duration = Duration::from_secs(1);
 pub(super) const LEASE_BACKOFF_DURATION: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Step {
     /// Hold a lease on the size, and pass the size to [`CacheState::record_query`].
     Query,
@@ -26,7 +26,7 @@ pub(crate) enum Step {
     Wait(Instant),
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Phase {
     Querying,
     Raising {
@@ -43,7 +43,7 @@ enum Phase {
 }
 
 /// One pass from a query of the size to a kernel that has it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Update {
     version: Version,
     phase: Phase,

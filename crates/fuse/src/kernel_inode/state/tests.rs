@@ -1,5 +1,4 @@
 use stripefs_client::FileId;
-use stripefs_handover::{SharedMemory, Store};
 
 use super::steps::{LEASE_BACKOFF_DURATION, MAX_SLOW_QUERY_DURATION};
 use super::*;
@@ -259,15 +258,11 @@ fn inflation_resumes_after_a_probe_that_no_size_change_follows() {
 
 #[test]
 fn next_worker_keeps_the_append_offsets_until_it_passes_the_inode_lock() {
-    let store = Store::recover(SharedMemory::create().unwrap()).unwrap();
     let mut old_driver = Driver::open(HandleUse::Write, 4);
-    old_driver.state.persist_append_offsets(&store, FileId(2));
     old_driver.raise_without_lock(6);
-    let (record, _) = old_driver.state.append_record.take().unwrap();
 
     let mut driver = Driver::new(CacheState::new(None, None), 8);
-    let value = record.read();
-    driver.state.restore_append_offsets(record, value);
+    driver.state.restore_append_offsets(old_driver.state.get_append_record(FileId(2)).unwrap());
     driver.state.forget_kernel_state(driver.now);
     driver.state.add_handle(HandleUse::Write, WRITER);
     assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
@@ -482,4 +477,39 @@ fn page_read_waits_for_the_raise_after_a_lost_lease() {
     assert!(driver.state.may_lack_extension(8));
     driver.state.record_cached_size(8);
     assert!(!driver.state.may_lack_extension(12));
+}
+
+#[test]
+fn measurement_reveals_an_append_at_a_size_that_the_state_has_missed() {
+    let mut driver = Driver::open(HandleUse::Write, 8);
+    let (id, position) = driver.state.begin_write(WRITER, 4..6);
+    assert!(position == WritePosition::Inside && !driver.state.is_below_measured_size(4));
+    let check = driver.state.begin_size_check();
+    assert!(!driver.state.record_measurement(check, Some(4)));
+    assert_eq!(driver.state.review_write_position(id, 4).0, WritePosition::AtEnd);
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+}
+
+#[test]
+fn measured_size_falls_to_each_size_that_leaves_the_mount() {
+    let replies: [fn(&mut CacheState); 3] = [
+        |state| state.record_end_of_file(4),
+        |state| state.record_creation(4),
+        |state| state.record_forced_reply((4, PERMISSIONS), state.get_version(), None, Instant::now()),
+    ];
+    for (send_reply, is_during_measurement) in
+        replies.into_iter().flat_map(|reply| [(reply, false), (reply, true)])
+    {
+        let state = &mut Driver::open(HandleUse::Write, 8).state;
+        let check = state.begin_size_check();
+        if is_during_measurement {
+            send_reply(state);
+        }
+        assert!(state.record_measurement(check, Some(8)));
+        if !is_during_measurement {
+            assert!(state.is_below_measured_size(7));
+            send_reply(state);
+        }
+        assert!(!state.is_below_measured_size(4));
+    }
 }

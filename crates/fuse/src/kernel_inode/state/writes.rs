@@ -7,7 +7,7 @@ use super::{CacheState, INFLATED_SIZE, LockHolder, ReplyKind, Version, Writer};
 use crate::inspection::REQUEST_PAGE_COUNT;
 
 /// Where a direct write begins, relative to the sizes at which the kernel may have placed an append.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum WritePosition {
     Inside,
     AtEnd,
@@ -17,7 +17,7 @@ pub(crate) enum WritePosition {
 }
 
 /// A direct write that awaits its reply.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Write {
     range: Range<u64>,
     position: WritePosition,
@@ -72,6 +72,18 @@ impl CacheState {
         self.writes.push((self.write_count, write));
         self.mark_overtaken_writes();
         (self.write_count, position)
+    }
+
+    /// Follows a measurement for a write whose position was [`WritePosition::Inside`]. Returns its position, and whether
+    /// a raise may have hidden the size that it had read if it is an append.
+    pub(crate) fn review_write_position(&mut self, id: u64, offset: u64) -> (WritePosition, bool) {
+        let position =
+            if self.may_be_kernel_size(offset) { WritePosition::AtEnd } else { WritePosition::Inside };
+        self.writes
+            .iter_mut()
+            .filter(|(other, _)| *other == id)
+            .for_each(|(_, write)| write.position = position);
+        (position, !self.is_below_measured_size(offset) || self.has_old_append_offsets())
     }
 
     pub(super) fn mark_overtaken_writes(&mut self) {

@@ -1,0 +1,70 @@
+//! A lower bound of the kernel's size that rests on no assumption about replies.
+//!
+//! An append has the kernel's size as its offset, so a write below that bound is none. The bound falls to every size
+//! that leaves the mount, and rises only to a size that `statx` has measured. A write at or above it that seems to be an
+//! overwrite waits for such a measurement. So no error in [`CacheState::size`] turns an append into an overwrite.
+
+use super::{Bounds, CacheState, INFLATED_SIZE};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct SizeChecks {
+    min_size: u64,
+    /// The ID of each running [`SizeCheck`], and the lowest size that has left the mount since it began.
+    limits: Vec<(usize, u64)>,
+}
+
+/// A measurement or a raise of the kernel's size. It displaces all replies from before its start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct SizeCheck {
+    id: usize,
+    append_offsets: Option<Bounds>,
+}
+
+impl CacheState {
+    /// Must precede each reply that can lower the kernel's size to `size`.
+    pub(super) fn record_sent_size(&mut self, size: u64) {
+        let SizeChecks { min_size, limits } = &mut self.size_checks;
+        limits
+            .iter_mut()
+            .map(|(_, limit)| limit)
+            .chain([min_size])
+            .for_each(|limit| *limit = size.min(*limit));
+    }
+
+    /// Returns whether a measurement rules out that an append has `offset`.
+    pub(crate) fn is_below_measured_size(&self, offset: u64) -> bool {
+        offset < self.size_checks.min_size
+    }
+
+    pub(crate) fn begin_size_check(&mut self) -> SizeCheck {
+        let limits = &mut self.size_checks.limits;
+        let id = limits.last().map_or(0, |(id, _)| id + 1);
+        limits.push((id, u64::MAX));
+        SizeCheck { id, append_offsets: self.append_offsets.sizes }
+    }
+
+    /// Returns the size that the kernel has at least, if it had `size` during `check`.
+    pub(super) fn end_size_check(&mut self, check: SizeCheck, size: u64) -> u64 {
+        let limit = self.size_checks.limits.extract_if(.., |(id, _)| *id == check.id).next();
+        limit.map_or(0, |(_, limit)| limit.min(size))
+    }
+
+    /// Ends `check` with the result of `statx`. Returns false if that contradicts the state, which is then repaired.
+    pub(crate) fn record_measurement(&mut self, check: SizeCheck, cached_size: Option<u64>) -> bool {
+        let min_size = self.end_size_check(check, cached_size.unwrap_or(0));
+        let Some(size) = cached_size.filter(|_| self.has_handles()) else { return true };
+        // No displacement stops a forced reply.
+        if !self.may_get_forced_size() {
+            self.size_checks.min_size = min_size;
+        }
+        let is_expected = size >= INFLATED_SIZE
+            || self.may_be_kernel_size(size)
+            || check.append_offsets.is_some_and(|sizes| sizes.contains(size));
+        if !is_expected {
+            self.include_append_offsets(Bounds::new(size));
+            self.is_inflated = false;
+            self.record_excess();
+        }
+        is_expected
+    }
+}
