@@ -49,8 +49,12 @@ fn divide_blocked_range(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     std::iter::successors(get_part(range.start), move |part| get_part(part.end))
 }
 
-/// Returns once all pages of `files` are dropped.
-pub(crate) fn invalidate_around_blocked_pages(device: BorrowedFd, files: impl IntoIterator<Item = FileId>) {
+/// Returns once all pages of `files` are dropped. It calls `on_division_end` once each remaining page has its thread.
+pub(crate) fn invalidate_around_blocked_pages(
+    device: BorrowedFd,
+    files: impl IntoIterator<Item = FileId>,
+    on_division_end: impl FnOnce(),
+) {
     let mut queue = VecDeque::from_iter(files.into_iter().map(|file| (file, 0..MAX_FILE_SIZE)));
     let max_thread_count = queue.len() + MAX_THREAD_COUNT;
     thread::scope(|scope| {
@@ -76,6 +80,7 @@ pub(crate) fn invalidate_around_blocked_pages(device: BorrowedFd, files: impl In
                 queue.extend(divide_blocked_range(range).map(|part| (file, part)));
             }
         }
+        on_division_end();
     });
 }
 
@@ -85,6 +90,7 @@ pub fn drop_abandoned_pages(memory: &Observer, device: BorrowedFd) -> io::Result
     invalidate_around_blocked_pages(
         device,
         BTreeSet::from_iter(states.iter().filter_map(PageState::find_cached_file)),
+        || {},
     );
     Ok(())
 }

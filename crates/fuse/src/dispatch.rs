@@ -156,7 +156,7 @@ impl Filesystem for Dispatcher {
 
     fn forget(&self, request: &Request, node: INodeNo, lookup_count: u64) {
         self.file_system.forget_directory(to_file_id(node), lookup_count);
-        self.runner.run_in_runtime(|| self.file_system.forget_permissions(to_file_id(node)));
+        self.runner.run_in_runtime(|| self.file_system.forget_inode(to_file_id(node)));
         self.buffers.handle_forget(request);
     }
 
@@ -303,14 +303,7 @@ impl Filesystem for Dispatcher {
             owner.map_or(Ok(()), |owner| runner.register_write(caller, node, owner))?;
             match file_system.write(caller, write).await {
                 Err(Errno::EAGAIN) if owner.is_some() => Err(file_system.choose_timeout_errno(caller, to_file_id(node)).await),
-                Err(errno) => Err(errno),
-                Ok(()) if owner.is_none() => Ok(length),
-                Ok(()) => {
-                    let lacks_capability = flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
-                    file_system.clear_new_privileges(caller, handle, lacks_capability).await?;
-                    file_system.wait_for_limits(handle, length.into()).await;
-                    Ok(length)
-                }
+                result => result.map(|()| length),
             }
         });
     }
@@ -392,8 +385,8 @@ impl Filesystem for Dispatcher {
 
     fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         if name == LOCK_ATTRIBUTE {
-            return run!(self, request, reply, |file_system, _| {
-                file_system.hold_inode_lock(to_file_id(node)).await;
+            return run!(self, request, reply, |file_system, caller| {
+                file_system.hold_inode_lock(caller, to_file_id(node)).await;
                 Ok(())
             });
         }

@@ -25,13 +25,18 @@ pub(crate) fn start_thread<T: Send + 'static>(
 ) -> io::Result<JoinHandle<Option<T>>> {
     // A failed attempt drops its closure.
     let run = Arc::new(Mutex::new(Some(run)));
-    loop {
+    repeat_spawn(|| {
         let run = run.clone();
-        let run_once = move || {
+        std::thread::Builder::new().name(name.into()).spawn(move || {
             let run = run.lock().take();
             run.map(|run| run())
-        };
-        match std::thread::Builder::new().name(name.into()).spawn(run_once) {
+        })
+    })
+}
+
+fn repeat_spawn<T>(mut spawn: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match spawn() {
             Err(error) if matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::ENOMEM)) => {
                 std::thread::sleep(SPAWN_RETRY_INTERVAL)
             }
@@ -74,4 +79,17 @@ pub(crate) async fn run_isolated<const N: usize, T: Send + 'static>(
     }
     drop(permit);
     task.await?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn thread_starts_once_the_limit_permits_it() {
+        for (errno, is_started) in [(libc::EAGAIN, true), (libc::EINVAL, false)] {
+            let mut results = vec![Ok(()), Err(io::Error::from_raw_os_error(errno))];
+            assert_eq!(repeat_spawn(|| results.pop().unwrap()).is_ok(), is_started);
+        }
+    }
 }

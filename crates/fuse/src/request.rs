@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::accounting::{Accounting, RequestClass};
 use crate::convert::to_file_id;
 use crate::inspection::{Direction, Origin, Thread, Transfer};
-use crate::kernel_inode::Writer;
+use crate::kernel_inode::{Call, Writer};
 use crate::reply::Respond;
 use crate::session_threads::SessionThreads;
 use crate::task::start_task;
@@ -64,6 +64,10 @@ pub(crate) struct Caller {
 impl Caller {
     pub(crate) fn get_thread(&self) -> Thread {
         Thread(self.thread_id)
+    }
+
+    pub(crate) fn to_call(&self) -> Call {
+        Call { request_id: self.request_id, thread_id: self.thread_id }
     }
 
     pub(crate) fn to_writer(&self, handle: FileHandle) -> Writer {

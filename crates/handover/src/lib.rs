@@ -46,6 +46,8 @@ pub enum RecordKind {
     PageState = 21,
     DeferredFailure = 22,
     DeferredRefusal = 23,
+    UnappliedReply = 24,
+    ExposedBytes = 25,
 }
 
 /// A value that a [`Record`] can hold. Its encoding has at most [`MAX_RECORD_SIZE`] bytes.

@@ -124,6 +124,25 @@ impl Thread {
         Some(ThreadStatus::read(self)?.has_fatal_signal())
     }
 
+    /// Returns the soft `RLIMIT_FSIZE`, unless it is unlimited or unknown.
+    pub(crate) fn find_file_size_limit(self) -> Option<u64> {
+        let text = std::fs::read_to_string(self.find_path("limits")?).ok()?;
+        text.lines()
+            .find_map(|line| line.strip_prefix("Max file size"))?
+            .split_whitespace()
+            .next()?
+            .parse()
+            .ok()
+    }
+
+    /// It has no effect unless the mount may signal the thread.
+    pub(crate) fn send_signal(self, signal: i32) {
+        if let Some(process) = self.find_process() {
+            // SAFETY: the call has no preconditions.
+            unsafe { libc::syscall(libc::SYS_tgkill, process.as_raw_pid(), self.0, signal) };
+        }
+    }
+
     pub(crate) fn is_running(self) -> Option<bool> {
         Some(ThreadStatus::read(self)?.find_state()? == 'R')
     }

@@ -88,8 +88,12 @@ impl Connection {
     }
 
     /// Like [`Self::invalidate_pages`] for a whole file, but no page delays the others.
-    pub(super) fn invalidate_around_blocked_pages(&self, file: FileId) {
-        crate::abandoned_pages::invalidate_around_blocked_pages(self.fuse_device.as_fd(), [file]);
+    pub(super) fn invalidate_around_blocked_pages(&self, file: FileId, on_division_end: impl FnOnce()) {
+        crate::abandoned_pages::invalidate_around_blocked_pages(
+            self.fuse_device.as_fd(),
+            [file],
+            on_division_end,
+        );
     }
 
     /// Raises the size to `size`, which is not 0. It blocks while a read fills the last page.
@@ -97,23 +101,46 @@ impl Connection {
     /// A store raises the size before it copies its data. This one has an unreadable byte, so that it can neither
     /// overwrite a store through a mapping nor make a page valid.
     pub(super) fn raise_size(&self, file: FileId, size: u64) -> io::Result<()> {
+        match self.send_store(file, size - 1, 1) {
+            Err(error) if error.raw_os_error() == Some(libc::EFAULT) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Sends a store of `data_length` unreadable bytes.
+    fn send_store(&self, file: FileId, offset: u64, data_length: u32) -> io::Result<()> {
+        let length = size_of::<StoreMessage>() as u32 + data_length;
         let message = StoreMessage {
-            length: size_of::<StoreMessage>() as u32 + 1,
+            length,
             code: STORE_CODE,
             request_id: 0,
             node: file.0,
-            offset: size - 1,
-            data_length: 1,
+            offset,
+            data_length,
             padding: 0,
         };
         let vectors = [
             libc::iovec { iov_base: (&raw const message).cast_mut().cast(), iov_len: size_of_val(&message) },
-            libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 1 },
+            libc::iovec { iov_base: std::ptr::null_mut(), iov_len: data_length as usize },
         ];
         // SAFETY: the kernel only reads the buffers, and validates their addresses.
-        unsafe { libc::writev(self.fuse_device.as_raw_fd(), vectors.as_ptr(), vectors.len() as i32) };
-        let error = io::Error::last_os_error();
-        if error.raw_os_error() == Some(libc::EFAULT) { Ok(()) } else { Err(error) }
+        let result =
+            unsafe { libc::writev(self.fuse_device.as_raw_fd(), vectors.as_ptr(), vectors.len() as i32) };
+        if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+    }
+
+    /// Like [`Self::raise_size`], and makes the kernel discard the replies that could lower the size again.
+    pub(super) fn raise_and_drop_page(&self, file: FileId, size: u64) -> io::Result<()> {
+        self.displace_replies(file)?;
+        self.raise_size(file, size)?;
+        // The store leaves an invalid page. A thread that fills such a page uses it even if it was dropped before
+        // the thread woke, and would take its zeros for the data of a later extension.
+        self.invalidate_pages(file, &(size - 1..size))
+    }
+
+    /// Returns false if the kernel has evicted the inode. It changes nothing, and waits for no page.
+    pub(crate) fn has_inode(&self, file: FileId) -> bool {
+        !self.send_store(file, 0, 0).is_err_and(|error| is_inode_absent(&error))
     }
 
     pub(super) fn find_own_call(&self, name: &[u8]) -> Option<OwnCall> {

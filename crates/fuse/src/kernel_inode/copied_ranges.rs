@@ -5,9 +5,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use fuser::Errno;
 
+use super::state::{CacheState, Call, ReplyKind};
 use super::{KernelInode, Result};
 
 fn has_partial_page(range: &Range<u64>) -> bool {
@@ -22,38 +24,17 @@ impl KernelInode {
     }
 
     /// Precedes the reply to a copy to `range`. It fails if an `O_RDWR` handle was opened during that copy.
-    pub(crate) fn prepare_copy_reply(&self, range: Range<u64>) -> Result<()> {
-        let mut pages = self.pages.lock();
-        if has_partial_page(&range) {
-            if pages.has_writable_mapping() {
-                return Err(Errno::EOPNOTSUPP);
-            }
-            pages.has_unfinished_copy = true;
+    pub(crate) fn prepare_copy_reply(&self, range: Range<u64>, call: Call) -> Result<()> {
+        if range.is_empty() {
+            return Ok(());
         }
-        Ok(())
-    }
-
-    /// Follows any later acquisition of the inode lock, which a copy holds until it has discarded the pages.
-    pub(super) fn record_copy_end(&self) {
-        if std::mem::take(&mut self.pages.lock().has_unfinished_copy) {
-            self.state_change.notify_waiters();
-        }
+        // In this order, each open either fails the check or waits.
+        self.state.lock().record_reply(ReplyKind::Copy, call, Instant::now());
+        self.check_copy(range)
     }
 
     /// Follows the addition of a handle, and precedes the reply to its open.
     pub(crate) async fn wait_for_copy_end(self: &Arc<Self>) {
-        let pass_inode_lock = async {
-            if let Ok(call) = self.build_passive_call().await
-                && let Err(error) = self.context.connection.pass_inode_lock(call).await
-            {
-                tracing::debug!(file = %self.file, "cannot wait for the end of a copy: {error}");
-            }
-            self.record_copy_end();
-        };
-        tokio::select! {
-            biased;
-            () = self.wait_for_pages(|pages| !pages.has_unfinished_copy || !pages.has_writable_mapping()) => {}
-            () = pass_inode_lock => {}
-        }
+        self.wait_for_evidence(CacheState::delays_open_reply).await;
     }
 }

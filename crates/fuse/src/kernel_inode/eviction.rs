@@ -64,6 +64,7 @@ impl KernelInode {
         INODES.lock().remove(&self.file);
         let mut pages = self.pages.lock();
         pages.persistent_state.set_has_pages(&self.context.store, false);
+        pages.exposed_pages = Default::default();
         if pages.copies.get_count() > 0 {
             // Freeing gigabytes takes longer than the supervisor waits for a heartbeat.
             let copies = pages.copies.take_all();

@@ -4,14 +4,11 @@
 //! kernel's size (`iomap_writeback_handle_eof`), and sends those zeros if the size has risen meanwhile. So the page is
 //! dropped before the size rises, and where a program can store to it, no read fills it again in between.
 //!
-//! During a truncate no dirty page can be dropped; see `truncate_growth`. If a forced reply raises the size nevertheless,
-//! the kernel drops that page before the call returns, and the mount removes the zeros from that write-back.
+//! During a truncate no dirty page can be dropped, so `exposed_bytes` removes the zeros from its write-back.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-
-use stripefs_client::Bytes;
 
 use super::KernelInode;
 use super::state::{CacheState, LOCK_TIMEOUT};
@@ -108,48 +105,12 @@ impl KernelInode {
         }
     }
 
-    /// Returns the indices of the pages `data` at `offset` that the kernel may zero during a running forced growth.
-    fn find_zeroed_indices(&self, offset: u64, data: &[u8]) -> Option<Range<usize>> {
-        let start = self.state.lock().find_forced_growth_offset()?.checked_sub(offset)? as usize;
-        let indices = start..start.next_multiple_of(rustix::param::page_size()).min(data.len());
-        (!indices.is_empty()).then_some(indices)
+    /// Precedes whatever lets the kernel zero a cached page from `offset` on, and send those zeros.
+    pub(super) fn expose_bytes(&self, offset: u64) {
+        self.pages.lock().expose_bytes(&self.context.store, offset);
     }
 
-    /// Precedes the reply to a page read, so that a store of zeros after a truncate's return is not taken for the kernel's.
-    /// The timeout ends the wait if the truncate is waiting for these pages. Returns whether it has waited.
-    pub(super) async fn wait_for_forced_growth(self: &Arc<Self>, offset: u64, data: &[u8]) -> bool {
-        let Some(indices) = self.find_zeroed_indices(offset, data) else { return false };
-        self.change_state(CacheState::request_inode_lock);
-        if data[indices].iter().all(|byte| *byte == 0) {
-            return false;
-        }
-        let growth_end = self.wait_until(|state| state.find_forced_growth_offset().is_none());
-        _ = tokio::time::timeout(LOCK_TIMEOUT, growth_end).await;
-        true
-    }
-
-    /// Returns the `data` of a write-back with the original bytes in place of the kernel's zeros.
-    pub(super) fn restore_zeroed_bytes(&self, offset: u64, data: Bytes) -> Bytes {
-        let data = self.pages.lock().truncate_growth.restore_exposed_bytes(offset, data);
-        let Some(indices) = self.find_zeroed_indices(offset, &data) else { return data };
-        let mut pages = self.pages.lock();
-        if pages.has_stores_after_growth {
-            return data;
-        }
-        let (original, mut restored) =
-            (pages.copies.read_page_end(offset + indices.start as u64), data.to_vec());
-        for (byte, original) in
-            restored[indices].iter_mut().zip(original.into_iter().chain(std::iter::repeat(0)))
-        {
-            if *byte == 0 {
-                *byte = original;
-            }
-            pages.has_stores_after_growth |= *byte != original;
-        }
-        restored.into()
-    }
-
-    /// Precedes a reply with which the kernel would raise its size to `end` by itself, at an unknown time.
+    /// Precedes an early raise to `end`. If a program can store to the last page, an update raises the size instead.
     pub(super) async fn prepare_extension(self: &Arc<Self>, end: u64) {
         if !self.pages.lock().has_writable_mapping() {
             return;

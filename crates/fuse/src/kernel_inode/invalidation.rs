@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -51,8 +52,6 @@ impl KernelInode {
         extent: ChangeExtent,
         change: impl Future<Output = Result<T, E>> + Unpin,
     ) -> Result<T, E> {
-        self.record_copy_end();
-        self.pages.lock().has_stores_after_growth = false;
         let range = match extent {
             ChangeExtent::Range(ref range) => range.clone(),
             ChangeExtent::Append => self.state.lock().get_min_size().unwrap_or(0)..u64::MAX,
@@ -62,7 +61,12 @@ impl KernelInode {
         let may_shrink = matches!(extent, ChangeExtent::Truncate { .. });
         let create_cleanup = || Box::pin(self.clone().handle_failed_change(range.clone(), may_shrink));
         let result = self.context.client.run_with_cleanup(self.file, change, || create_cleanup()).await;
-        self.discard_last_page(&range, None);
+        match (&result, may_shrink) {
+            // A call of the refresh can wait for a write-back that the truncate holds.
+            (Ok(_), true) => self.truncate_last_page(range.start),
+            (Err(_), true) => self.discard_last_page(&range),
+            (_, false) => self.wait_for_unchanged_last_page(&range).await,
+        }
         if result.is_err() {
             create_cleanup().await;
         }
@@ -72,7 +76,7 @@ impl KernelInode {
     async fn handle_failed_change(self: Arc<Self>, range: Range<u64>, may_shrink: bool) {
         let version = self.change_state(|state| {
             if may_shrink {
-                state.record_unknown_size(Instant::now());
+                state.record_unknown_size();
             }
             state.request_update()
         });
@@ -160,8 +164,11 @@ impl KernelInode {
         let start_time = Instant::now();
         let try_inflate = |state: &mut CacheState| {
             let pages = self.pages.lock();
+            if state.is_seeking() {
+                state.request_inode_lock();
+            }
             // The reads for which a refresh waits could not end at an inflated size, and a seek would return it.
-            let must_wait = pages.refresh_call_count > 0 || state.is_seeking(Instant::now());
+            let must_wait = pages.refresh_call_count > 0 || state.is_seeking();
             if must_wait && start_time.elapsed() < LOST_LEASE_TIMEOUT {
                 return false;
             }
@@ -205,12 +212,30 @@ impl KernelInode {
                 break;
             }
         }
+        self.sweep_around_blocked_pages(Arc::default()).await
+    }
+
+    fn sweep_around_blocked_pages(
+        &self,
+        is_divided: Arc<AtomicBool>,
+    ) -> impl Future<Output = std::io::Result<()>> + use<> {
         let (connection, file) = (self.context.connection.clone(), self.file);
+        let notifier = connection.clone();
         let invalidate_file = move || {
-            connection.invalidate_around_blocked_pages(file);
+            notifier.invalidate_around_blocked_pages(file, || is_divided.store(true, Ordering::SeqCst));
             Ok(())
         };
-        self.context.connection.run_blocking(invalidate_file).await
+        async move { connection.run_blocking(invalidate_file).await }
+    }
+
+    /// Returns once each page is dropped, or is locked and unmapped until it is dropped.
+    pub(super) async fn drop_or_lock_pages(&self) {
+        let is_divided = Arc::new(AtomicBool::new(false));
+        let sweep = tokio::spawn(self.sweep_around_blocked_pages(is_divided.clone()));
+        // The sweep's thread cannot wake a task.
+        while !is_divided.load(Ordering::SeqCst) && !sweep.is_finished() {
+            tokio::time::sleep(REFRESH_POLL_INTERVAL).await;
+        }
     }
 
     async fn sweep_range(&self, range: Range<u64>) {

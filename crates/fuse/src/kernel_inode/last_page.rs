@@ -24,11 +24,56 @@ pub(super) const REFRESH_POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub(super) struct LastPage {
     /// From a page boundary to the size of the refresh.
     range: Range<u64>,
-    fetch_time: Instant,
     /// See [`stripefs_client::PageOrigin::loss_count`].
     loss_count: Option<u64>,
+    content: Mutex<Content>,
+}
+
+#[derive(Default)]
+struct Content {
     /// Is `None` during the fetch.
-    data: Mutex<Option<Bytes>>,
+    data: Option<Vec<u8>>,
+    /// The offsets and the data of the write-backs that `data` may lack.
+    write_backs: Vec<(u64, Bytes)>,
+    /// The number of calls in the kernel that depend on the page.
+    user_count: usize,
+    /// A change waits for the page's release, so the refresh starts no further call with it.
+    is_outdated: bool,
+}
+
+/// A call of the refresh.
+pub(super) struct LastPageUser(Arc<LastPage>);
+
+impl Drop for LastPageUser {
+    fn drop(&mut self) {
+        self.0.content.lock().user_count -= 1;
+    }
+}
+
+impl LastPage {
+    /// Returns `None` if the refresh must fetch the page again.
+    pub(super) fn add_user(self: &Arc<Self>) -> Option<LastPageUser> {
+        let mut content = self.content.lock();
+        (!content.is_outdated).then(|| {
+            content.user_count += 1;
+            LastPageUser(self.clone())
+        })
+    }
+
+    /// Returns whether a call depends on the page.
+    fn mark_outdated(&self) -> bool {
+        let mut content = self.content.lock();
+        content.is_outdated = true;
+        content.user_count > 0
+    }
+
+    fn apply_write_backs(&self, content: &mut Content) {
+        let Some(page) = &mut content.data else { return };
+        for (offset, data) in content.write_backs.drain(..) {
+            let bytes = data.iter().skip((self.range.start - offset) as usize);
+            page.iter_mut().zip(bytes).for_each(|(old, new)| *old = *new);
+        }
+    }
 }
 
 impl KernelInode {
@@ -47,15 +92,13 @@ impl KernelInode {
             }
             self.wait_for_deferred_pages(start..size).await;
             let loss_count = reader.file.get_page_loss_count();
-            let page = Arc::new(LastPage {
-                range: start..size,
-                fetch_time: Instant::now(),
-                loss_count,
-                data: Mutex::default(),
-            });
+            let page = Arc::new(LastPage { range: start..size, loss_count, content: Mutex::default() });
             self.pages.lock().last_page = Arc::downgrade(&page);
             let data = reader.file.read_at(start, (size - start) as usize).await.ok()?;
-            *page.data.lock() = Some(data);
+            let mut content = page.content.lock();
+            content.data = Some(data.into());
+            page.apply_write_backs(&mut content);
+            drop(content);
             Some(page)
         });
         loop {
@@ -74,37 +117,60 @@ impl KernelInode {
         ranges.iter().any(|range| !intersect_ranges(range, &page.range).is_empty()).then_some(page)
     }
 
-    /// Follows a change of `range`. A page that was fetched before `known_time` has that change already.
-    pub(super) fn discard_last_page(&self, range: &Range<u64>, known_time: Option<Instant>) {
-        if self
-            .find_last_page(std::slice::from_ref(range))
-            .is_some_and(|page| known_time <= Some(page.fetch_time))
-        {
+    /// Follows a change of `range` that cannot wait for the page's release.
+    pub(super) fn discard_last_page(&self, range: &Range<u64>) {
+        if let Some(page) = self.find_last_page(std::slice::from_ref(range)) {
+            page.mark_outdated();
             self.pages.lock().last_page = Weak::new();
         }
     }
 
-    /// Follows the arrival of a write-back.
-    pub(super) fn update_last_page(&self, range: &Range<u64>, data: &Bytes) {
-        let Some(page) = self.find_last_page(std::slice::from_ref(range)) else { return };
-        let mut content = page.data.lock();
-        if content.is_some() && range.start <= page.range.start && range.end == page.range.end {
-            *content = Some(data.slice((page.range.start - range.start) as usize..));
-        } else {
-            drop(content);
-            self.discard_last_page(range, None);
+    /// Follows this mount's truncate to `size`.
+    pub(super) fn truncate_last_page(&self, size: u64) {
+        let range = size..u64::MAX;
+        let Some(page) = self.find_last_page(std::slice::from_ref(&range)) else { return };
+        page.mark_outdated();
+        let length = size.saturating_sub(page.range.start) as usize;
+        let mut content = page.content.lock();
+        match &mut content.data {
+            Some(data) => data.truncate(length),
+            None => self.pages.lock().last_page = Weak::new(),
         }
     }
 
-    /// Precedes the invalidation for a recall of `ranges`. It lets a running refresh keep its page.
+    /// Follows the arrival and the end of a write-back, which begins at a page boundary.
+    pub(super) fn update_last_page(&self, offset: u64, data: &Bytes) {
+        let range = offset..offset.saturating_add(data.len() as u64);
+        let Some(page) = self.find_last_page(std::slice::from_ref(&range)) else { return };
+        let mut content = page.content.lock();
+        content.write_backs.push((offset, data.clone()));
+        page.apply_write_backs(&mut content);
+    }
+
+    /// Follows the commit of this mount's change of `range`, and precedes its invalidation.
+    pub(super) async fn wait_for_unchanged_last_page(&self, range: &Range<u64>) {
+        let ranges = std::slice::from_ref(range);
+        // Boxed to keep the future of a write small.
+        if self.find_last_page(ranges).is_some()
+            && Box::pin(self.run_unless_queue_is_full(self.wait_for_last_page_release(ranges)))
+                .await
+                .is_none()
+        {
+            self.discard_last_page(range);
+        }
+    }
+
+    /// Precedes the invalidation for a change of `ranges`. The calls of a running refresh keep their page, with which
+    /// they end without a server.
     pub(super) async fn wait_for_last_page_release(&self, ranges: &[Range<u64>]) {
         let Some(page) = self.find_last_page(ranges).as_ref().map(Arc::downgrade) else { return };
         let start_time = Instant::now();
-        while page.strong_count() > 0 {
-            if start_time.elapsed() >= PARK_TIMEOUT {
-                return self.pages.lock().last_page = Weak::new();
-            }
+        while page.upgrade().is_some_and(|page| start_time.elapsed() < PARK_TIMEOUT || page.mark_outdated()) {
             sleep(REFRESH_POLL_INTERVAL).await;
+        }
+        let mut pages = self.pages.lock();
+        if pages.last_page.ptr_eq(&page) {
+            pages.last_page = Weak::new();
         }
     }
 
@@ -122,7 +188,7 @@ impl KernelInode {
             }
             let cached_size = self.query_cached_size().await;
             let Some(page) = find_page().filter(|page| cached_size == Some(page.range.end)) else { continue };
-            let Some(mut data) = page.data.lock().clone() else { continue };
+            let Some(mut data) = page.content.lock().data.clone().map(Bytes::from) else { continue };
             if page.range.end <= range.start {
                 data.clear();
             } else if range.end - range.start > rustix::param::page_size() as u64 {
@@ -132,5 +198,30 @@ impl KernelInode {
             self.change_state(|state| state.record_end_of_file(range.start + data.len() as u64));
             return Ok((data, page.loss_count));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn outdated_page_stays_with_its_calls_and_gets_no_further_one() {
+        let page = Arc::new(LastPage { range: 4..8, loss_count: None, content: Mutex::default() });
+        let user = page.add_user().unwrap();
+        assert!(page.mark_outdated() && page.add_user().is_none());
+        drop(user);
+        assert!(!page.mark_outdated());
+    }
+
+    #[test]
+    fn write_back_during_the_fetch_updates_the_page() {
+        let page = LastPage { range: 4..8, loss_count: None, content: Mutex::default() };
+        let mut content =
+            Content { write_backs: vec![(0, Bytes::from_static(b"ABCDEF"))], ..Content::default() };
+        page.apply_write_backs(&mut content);
+        content.data = Some(b"efgh".into());
+        page.apply_write_backs(&mut content);
+        assert_eq!(content.data.unwrap(), b"EFgh");
     }
 }

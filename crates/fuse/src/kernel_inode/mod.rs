@@ -4,14 +4,17 @@
 //! `copy_file_range` use the size, all without a request. So when a change returns on any mount, this kernel holds no
 //! older page and no older size: the mount has a lease on them, and updates the kernel before it answers a recall.
 //!
-//! `state` decides what to do, `updates`, `growth`, `truncation` and `pages` do it through `connection`, and this module is
+//! `state` decides what to do, `updates`, `evidence`, `early_raise`, `growth`, `truncation` and `pages` do it through `connection`, and this module is
 //! the interface of the requests. `users` has the one exception, the inflated size of a file that concurrent writers extend.
 
 mod connection;
 mod copied_ranges;
 mod deferred_failures;
 mod deferred_pages;
+mod early_raise;
 mod eviction;
+mod evidence;
+mod exposed_bytes;
 mod growth;
 mod invalidation;
 mod last_page;
@@ -26,7 +29,6 @@ mod secret_directory;
 mod size_checks;
 mod state;
 mod table;
-mod truncate_growth;
 mod truncation;
 mod update_queue;
 mod updates;
@@ -40,7 +42,7 @@ use std::time::{Duration, Instant};
 
 use fuser::Errno;
 use parking_lot::Mutex;
-use stripefs_client::{Attributes, Client, File, FileId, PageLease};
+use stripefs_client::{Attributes, Client, File, FileId, FileKind, PageLease};
 use stripefs_handover::{Record, Store};
 use stripefs_layout::Generation;
 use stripefs_protocol::metadata::PrivilegeDetails;
@@ -53,14 +55,15 @@ pub(crate) use self::page_recovery::{PageState, restore_pages};
 use self::pages::Pages;
 use self::persistent_state::PersistentState;
 pub(crate) use self::secret_directory::{DirectoryReference, SECRET_DIRECTORY, SecretDirectory};
-pub(crate) use self::state::{AppendRecord, LockHolder, WritePosition};
-use self::state::{CacheState, INFLATED_SIZE, LOCK_TIMEOUT, ReplyCondition, Version};
+pub(crate) use self::state::{AppendRecord, Call, LockHolder, ReplyRecord, WritePosition};
+use self::state::{CacheState, INFLATED_SIZE, LOCK_TIMEOUT, ReplyCondition, ReplyKind, Version};
 pub(crate) use self::table::InodeTable;
 use self::updates::RecallHandler;
 pub(crate) use self::users::{HandleUse, Writer};
 #[cfg(test)]
 pub(crate) use self::{
-    deferred_failures::DeferredFailure, deferred_pages::DeferredPage, page_copies::PageCopy,
+    deferred_failures::DeferredFailure, deferred_pages::DeferredPage, exposed_bytes::ExposedBytes,
+    page_copies::PageCopy,
 };
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
@@ -79,7 +82,7 @@ pub(crate) struct Context {
     pub(crate) connection: Arc<Connection>,
 }
 
-/// Exists while the file is open on this mount, or a request replaces its attributes.
+/// Exists while the file is open on this mount, or a request or its reply replaces its attributes.
 pub(crate) struct KernelInode {
     file: FileId,
     context: Arc<Context>,
@@ -189,13 +192,30 @@ impl KernelInode {
         self.change_state(|state| {
             state.add_handle(usage, opener);
             if usage == HandleUse::Write && file.has_many_writers() {
-                state.record_remote_writers(Instant::now());
+                state.record_remote_writers();
             }
         });
     }
 
     pub(crate) fn restore_append_offsets(&self, record: Record<AppendRecord>, value: AppendRecord) {
         self.state.restore_append_offsets(record, value);
+    }
+
+    pub(crate) fn restore_reply(&self, record: Record<ReplyRecord>, value: ReplyRecord) {
+        self.state.restore_reply(record, value);
+    }
+
+    /// Returns whether the caller of a forced reply may still be running, so that the state must outlive the handles.
+    pub(crate) fn has_forced_reply(self: &Arc<Self>) -> bool {
+        self.change_state(|state| {
+            if state.has_forced_reply()
+                && !state.has_handles()
+                && !self.context.connection.has_inode(self.file)
+            {
+                state.record_applied_replies();
+            }
+            state.has_forced_reply()
+        })
     }
 
     /// Replaces the size that an earlier worker has left. It must precede the first handle.
@@ -268,18 +288,31 @@ impl KernelInode {
         }
     }
 
-    /// Precedes the reply to `CREATE`, before which the kernel has no inode that an update could reach.
-    pub(crate) fn record_creation(&self, thread_id: u32, attributes: Attributes) {
-        self.state.lock().record_creation(attributes.size);
-        *self.attributes.lock() = Some(attributes);
-        *self.creator.lock() = Some(thread_id).filter(|id| *id != 0);
+    /// Precedes the reply to `CREATE`, before which the kernel has no inode that an update could reach. Returns the
+    /// attributes for that reply.
+    pub(crate) fn record_creation(
+        self: &Arc<Self>,
+        call: Call,
+        attributes: Attributes,
+        is_truncating: bool,
+    ) -> Attributes {
+        *self.attributes.lock() = Some(attributes.clone());
+        *self.creator.lock() = Some(call.thread_id).filter(|id| *id != 0);
+        let size = self.change_state(|state| {
+            state.record_creation(attributes.size, is_truncating, call, Instant::now())
+        });
+        add_marker(Attributes { size, ..attributes }, call)
+    }
+
+    pub(crate) fn cancel_creation(self: &Arc<Self>, call: Call) {
+        self.creator.lock().take_if(|creator| *creator == call.thread_id);
+        self.change_state(|state| state.cancel_creation(call));
     }
 
     /// Returns the answer to the attribute request with which the kernel ends an `open` that created the file.
     /// It belongs to the same call, so the attributes of the creation are recent enough.
     pub(crate) async fn take_creation_attributes(self: &Arc<Self>, thread_id: u32) -> Option<Attributes> {
         self.creator.lock().take_if(|creator| *creator == thread_id)?;
-        self.change_state(CacheState::record_applied_creation);
         self.wait_until_current().await.ok()?;
         let attributes = self.attributes.lock().clone()?;
         self.state.lock().has_size(attributes.size).then_some(attributes)
@@ -295,25 +328,31 @@ impl KernelInode {
     }
 
     /// Records a request whose caller holds the inode lock exclusively.
-    pub(crate) fn begin_locked_request(self: &Arc<Self>, holder: LockHolder) -> LockedRequest {
+    pub(crate) fn begin_locked_request(self: &Arc<Self>, holder: LockHolder, call: Call) -> LockedRequest {
         let (start_version, had_lease) = self.change_state(|state| {
-            state.add_lock_holder(holder);
+            state.add_lock_holder(holder, call.request_id);
             (state.get_version(), state.has_lease())
         });
-        LockedRequest { inode: self.clone(), holder, start_version, had_lease }
+        LockedRequest { inode: self.clone(), holder, call, start_version, had_lease }
     }
 
     /// Answers the mount's own request for the inode lock. No write can displace a refresh meanwhile.
-    pub(crate) async fn hold_inode_lock(self: &Arc<Self>) {
-        let _request = self.begin_locked_request(LockHolder::Other);
+    pub(crate) async fn hold_inode_lock(self: &Arc<Self>, call: Call) {
+        let _request = self.begin_locked_request(LockHolder::Other, call);
         // The update continues without the lock.
         _ = tokio::time::timeout(LOCK_TIMEOUT, self.wait_until_current()).await;
     }
 
-    pub(crate) fn begin_write(self: &Arc<Self>, writer: Writer, range: Range<u64>) -> PendingWrite<'_> {
+    pub(crate) fn begin_write(
+        self: &Arc<Self>,
+        writer: Writer,
+        request_id: u64,
+        range: Range<u64>,
+    ) -> PendingWrite<'_> {
         let Range { start: offset, end } = range;
-        let ((id, position), is_verified) = self
-            .change_state(|state| (state.begin_write(writer, range), state.is_below_measured_size(offset)));
+        let ((id, position), is_verified) = self.change_state(|state| {
+            (state.begin_write(writer, request_id, range), state.is_below_measured_size(offset))
+        });
         PendingWrite { inode: self, id, is_stored: false, is_verified, offset, end, position }
     }
 
@@ -326,6 +365,11 @@ impl KernelInode {
 /// Returns the distance of `offset` from an inflated size, if the kernel has computed it from one.
 pub(crate) fn find_distance_from_end(offset: u64) -> Option<i64> {
     (offset.abs_diff(INFLATED_SIZE) <= MAX_LOCK_DISTANCE).then(|| offset.wrapping_sub(INFLATED_SIZE) as i64)
+}
+
+fn add_marker(mut attributes: Attributes, call: Call) -> Attributes {
+    attributes.access_time.nanoseconds = call.get_marker();
+    attributes
 }
 
 /// A probe that awaits its reply.
@@ -341,17 +385,18 @@ impl Drop for PendingProbe<'_> {
 pub(crate) struct LockedRequest {
     inode: Arc<KernelInode>,
     holder: LockHolder,
+    call: Call,
     start_version: Version,
     had_lease: bool,
 }
 
 impl LockedRequest {
     /// Precedes the reply to `lseek(SEEK_END)`, which returns the cached size and not that of the reply.
-    pub(crate) async fn prepare_seek_reply(self, caller: Writer, attributes: &Attributes) -> Result<()> {
+    pub(crate) async fn prepare_seek_reply(self, attributes: &Attributes) -> Result<()> {
         self.inode.prepare_reply(attributes, false).await?;
         let try_record_reply = |state: &mut CacheState| {
             (!state.may_be_inflated() || !state.has_handles())
-                .then(|| state.record_seek_reply(caller, Instant::now()))
+                .then(|| state.record_reply(ReplyKind::Seek, self.call, Instant::now()))
         };
         while self.inode.change_state(try_record_reply).is_none() {
             self.inode.wait_for_true_size().await?;
@@ -360,14 +405,20 @@ impl LockedRequest {
     }
 
     /// Returns the attributes for the reply to `SETATTR` or `LINK`, which replaces the size at an unknown time.
+    /// A truncate has `requested_size`.
     pub(crate) async fn prepare_forced_reply(
         self,
-        (thread_id, is_resent): (u32, bool),
+        is_resent: bool,
+        requested_size: Option<u64>,
         mut attributes: Attributes,
     ) -> Result<Attributes> {
         let inode = &self.inode;
+        if attributes.kind != FileKind::Regular {
+            return Ok(attributes);
+        }
         // Only an update can change the size without zeroing bytes of a dirty last page; see `growth`.
-        let keeps_size = self.holder != LockHolder::Truncate && inode.pages.lock().has_writable_mapping();
+        let keeps_size = self.holder != LockHolder::Truncate
+            && (inode.has_leased_pages() || inode.pages.lock().has_writable_mapping());
         let can_freeze =
             |state: &CacheState| !keeps_size || !state.has_handles() || state.find_stable_size().is_some();
         let (version, stable_size) = loop {
@@ -395,44 +446,46 @@ impl LockedRequest {
             attributes.size = size;
             version
         });
-        let (reply, caller) =
-            ((attributes.size, (&attributes).into()), (thread_id != 0).then_some(thread_id));
-        let is_unaligned = |size: u64| !size.is_multiple_of(rustix::param::page_size() as u64);
-        let may_extend_page = |state: &CacheState| {
-            state
-                .get_min_size()
-                .is_none_or(|size| size < attributes.size && (is_unaligned(size) || !state.has_size(size)))
-        };
-        let may_zero_page = self.holder == LockHolder::Truncate && may_extend_page(&inode.state.lock());
-        let cached_size = if may_zero_page { Box::pin(inode.query_cached_size()).await } else { None };
-        inode.change_state(|state| {
-            state.record_size_before_forced_reply(cached_size);
-            state.record_forced_reply(reply, version, caller.map(Writer::Thread), Instant::now())
-        });
-        if let Some(old_size) = cached_size.filter(|size| *size < attributes.size && is_unaligned(*size)) {
-            // The task ends the raise even if this request is interrupted.
-            _ = tokio::spawn(inode.clone().raise_for_truncate(old_size, attributes.size)).await;
+        if self.holder == LockHolder::Truncate {
+            Box::pin(inode.prepare_truncate_reply(requested_size.unwrap_or(u64::MAX), attributes.size)).await;
         }
-        Ok(attributes)
+        // No wait follows, so the request cannot be cancelled any more.
+        let reply = (attributes.size, (&attributes).into());
+        inode.change_state(|state| state.record_forced_reply(reply, version, self.call, Instant::now()));
+        Ok(add_marker(attributes, self.call))
+    }
+
+    /// Precedes a change after whose reply the kernel zeroes `range` in its pages.
+    pub(crate) fn begin_punch(&self, range: Range<u64>) {
+        self.inode.state.lock().begin_punch(range);
     }
 
     /// Precedes the reply to `fallocate` or `copy_file_range`, which has changed `range` and may have extended the file.
     pub(crate) async fn complete_change(&self, range: Range<u64>, extends: bool) {
-        let end = if extends { range.end } else { 0 };
-        self.inode.prepare_extension(end).await;
-        let record_allocation = |state: &mut CacheState| {
-            let exposed_range = state.find_exposed_range(end);
-            state.record_allocation(end, self.start_version, Instant::now());
-            exposed_range
-        };
-        let exposed_range = self.inode.run_after_truncations(end, record_allocation).await;
-        let range = exposed_range.map_or(range.start, |exposed| exposed.start.min(range.start))..range.end;
-        self.inode.invalidate_pages(range).await;
+        let (inode, end) = (&self.inode, if extends { range.end } else { 0 });
+        if extends {
+            // The raise would expose the pages from before the change.
+            inode.invalidate_pages(range.clone()).await;
+            inode.raise_for_extension(end, |state| state.begin_early_raise(end, self.start_version)).await;
+        }
+        let is_punch = inode.change_state(|state| {
+            state.record_allocation(end, self.call.thread_id);
+            state.record_punch_reply(self.call, Instant::now());
+            state.find_answered_punch().is_some()
+        });
+        if is_punch || !extends {
+            inode.invalidate_pages(range).await;
+        }
+    }
+
+    /// Precedes a copy to an inflated offset.
+    pub(crate) fn record_inflated_extension(&self) {
+        self.inode.change_state(|state| state.record_inflated_extension(self.call.thread_id));
     }
 
     /// Records a change after which the kernel's size is unknown.
     pub(crate) fn record_unknown_size(&self) {
-        self.inode.change_state(|state| state.record_unknown_size(Instant::now()));
+        self.inode.change_state(CacheState::record_unknown_size);
     }
 }
 
@@ -502,23 +555,14 @@ impl PendingWrite<'_> {
     }
 
     /// Precedes the reply to a write that has stored its data in `range`.
-    pub(crate) async fn complete_write(mut self, range: Range<u64>) {
+    pub(crate) async fn complete_write(&mut self, range: Range<u64>) {
         let (inode, id) = (self.inode, self.id);
         // The kernel drops only the pages at its own offset, and before Linux 6.12 only before the write.
         inode.invalidate_written_pages(range.clone()).await;
-        inode.run_unless_queue_is_full(inode.prepare_extension(range.end)).await;
-        if let Some(size) =
-            inode.run_after_truncations(range.end, |state| state.prepare_write_reply(id)).await
-        {
-            let exposed_range = inode.state.lock().find_exposed_range(size);
-            inode.invalidate_exposed_pages(exposed_range).await;
-            if let Err(error) = inode.send_size(size).await {
-                tracing::warn!(file = %inode.file, size, "cannot raise the kernel's size: {error}");
-            }
-        }
+        inode.raise_for_extension(range.end, |state| state.prepare_write_reply(id, range.end)).await;
         self.is_stored = true;
         let (exposed_range, version) = inode.change_state(|state| {
-            (state.find_exposed_range(self.end), state.record_stored_write(id, range.end, Instant::now()))
+            (state.find_exposed_range(self.end), state.record_stored_write(id, range.end))
         });
         inode.invalidate_exposed_pages(exposed_range).await;
         if let Some(version) = version {

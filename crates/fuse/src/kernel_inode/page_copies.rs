@@ -55,7 +55,7 @@ impl Drop for Entry {
 
 /// The copies of one file's pages, by offset.
 pub(super) struct PageCopies {
-    file: FileId,
+    pub(super) file: FileId,
     page_size: usize,
     entries: BTreeMap<u64, Entry>,
     /// Where the next eviction begins.

@@ -11,6 +11,7 @@ use stripefs_handover::{Persistent, Record, RecordKind, Store, StoreError};
 use super::KernelInode;
 use super::deferred_failures::restore_deferred_failures;
 use super::deferred_pages::DeferredPage;
+use super::exposed_bytes::ExposedBytes;
 use super::page_copies::{PageCopy, PageCopyKey};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -89,6 +90,11 @@ pub(crate) fn restore_pages(
     for (record, (file, offset)) in store.take_record_prefixes::<DeferredPage, (FileId, u64)>()? {
         if let Some(inode) = inodes.get(&file) {
             inode.pages.lock().write_backs.deferred_pages.insert_page(offset, record, true);
+        }
+    }
+    for (record, (file, offset)) in store.take_record_prefixes::<ExposedBytes, (FileId, u64)>()? {
+        if let Some(inode) = inodes.get(&file) {
+            inode.pages.lock().exposed_pages.restore_record(offset, record);
         }
     }
     restore_deferred_failures(store)

@@ -5,14 +5,15 @@ use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use stripefs_client::{Bytes, File, FileId, PageLeaseLevel};
+use stripefs_handover::Store;
 use stripefs_layout::intersect_ranges;
 
+use super::exposed_bytes::{ExposedBytes, ExposedPages};
 use super::last_page::LastPage;
 use super::page_copies::PageCopies;
 use super::page_recovery::PersistentPageState;
 use super::parking::check_short_read;
 use super::state::Release;
-use super::truncate_growth::TruncateGrowth;
 use super::write_backs::WriteBacks;
 use super::{KernelInode, Result};
 use crate::convert::to_errno;
@@ -26,8 +27,6 @@ pub(super) struct Pages {
     /// The open handles through which a program can store to a page.
     mappable_handles: Vec<Weak<OpenFile>>,
     pub(super) is_evicting: bool,
-    /// A `copy_file_range` to a partial page has its reply, and may not have returned.
-    pub(super) has_unfinished_copy: bool,
     /// The reads and write-backs that await their reply, and so block an invalidation of their pages.
     pub(super) locked_ranges: Vec<Range<u64>>,
     /// The reads that wait for the size. They fetch their data afterwards, so an invalidation omits their pages.
@@ -38,9 +37,12 @@ pub(super) struct Pages {
     pub(super) swept_ranges: Vec<Range<u64>>,
     /// The kernel's size, while a step raises it.
     pub(super) growth_offset: Option<u64>,
-    /// Since the last change began, a write-back has had stores after the old size of a forced growth. Later zeros there are stores.
-    pub(super) has_stores_after_growth: bool,
-    pub(super) truncate_growth: TruncateGrowth,
+    /// The bytes after the old size of each running early raise. No read fills a writable page there.
+    pub(super) raised_ranges: Vec<Range<u64>>,
+    pub(super) detached_raise_count: usize,
+    /// The running invalidations of the pages that the kernel keeps in a truncate. Recalls of the size wait for them.
+    pub(super) truncate_invalidation_count: usize,
+    pub(super) exposed_pages: ExposedPages,
     pub(super) last_page: Weak<LastPage>,
     /// The handle of the latest page read.
     pub(super) last_reader: Weak<OpenFile>,
@@ -56,14 +58,15 @@ impl Pages {
             persistent_state: PersistentPageState::new(file),
             mappable_handles: Vec::new(),
             is_evicting: false,
-            has_unfinished_copy: false,
             locked_ranges: Vec::new(),
             parked_ranges: Vec::new(),
             delayed_ranges: Vec::new(),
             swept_ranges: Vec::new(),
             growth_offset: None,
-            has_stores_after_growth: false,
-            truncate_growth: TruncateGrowth::default(),
+            raised_ranges: Vec::new(),
+            detached_raise_count: 0,
+            truncate_invalidation_count: 0,
+            exposed_pages: ExposedPages::default(),
             last_page: Weak::new(),
             last_reader: Weak::new(),
             refresh_call_count: 0,
@@ -92,6 +95,15 @@ impl Pages {
         sweeps.map(|swept| swept.end).max()
     }
 
+    pub(super) fn expose_bytes(&mut self, store: &Store, offset: u64) {
+        let bytes = ExposedBytes { file: self.copies.file, offset, data: self.copies.read_page_end(offset) };
+        self.exposed_pages.insert_bytes(store, bytes);
+    }
+
+    fn is_raising_into(&self, end: u64) -> bool {
+        self.has_writable_mapping() && self.raised_ranges.iter().any(|raised| raised.start < end)
+    }
+
     pub(super) fn has_parked_reads(&self) -> bool {
         !self.parked_ranges.is_empty()
     }
@@ -115,17 +127,8 @@ impl Drop for ListedRange<'_> {
         if let Some(index) = ranges.iter().position(|range| *range == self.range) {
             ranges.swap_remove(index);
         }
-    }
-}
-
-/// Keeps a read in [`Pages::delayed_ranges`].
-struct DelayedRead<'a>(Option<ListedRange<'a>>);
-
-impl Drop for DelayedRead<'_> {
-    fn drop(&mut self) {
-        if let Some(inode) = self.0.take().map(|range| range.inode) {
-            inode.state_change.notify_waiters();
-        }
+        drop(pages);
+        self.inode.state_change.notify_waiters();
     }
 }
 
@@ -142,10 +145,12 @@ impl KernelInode {
     /// Adds an `O_RDWR` handle. Its `mmap` drops the pages that were filled without a copy.
     pub(crate) fn add_mappable_handle(&self, handle: &Arc<OpenFile>) {
         self.pages.lock().mappable_handles.push(Arc::downgrade(handle));
+        self.state.lock().add_mappable_handle();
     }
 
     pub(crate) fn remove_mappable_handle(&self, handle: &Arc<OpenFile>) {
         self.pages.lock().mappable_handles.retain(|other| other.as_ptr() != Arc::as_ptr(handle));
+        self.state.lock().remove_mappable_handle();
     }
 
     /// Returns whether the kernel may have read pages under the current lease. Until then, each open must drop those
@@ -200,16 +205,26 @@ impl KernelInode {
         self.change_state(|state| state.begin_page_read(start_time));
         let _read = PendingRead(self, start_time);
         self.pages.lock().persistent_state.set_has_pages(&self.context.store, true);
-        let (data, loss_count) = tokio::select! {
+        let (mut data, loss_count) = tokio::select! {
             biased;
             result = self.fetch_pages(caller, &handle.file, range.clone()) => result?,
             result = self.read_last_page(&range) => result?,
         };
+        let condition = self.change_state(|state| state.prepare_fill(offset..offset + data.len() as u64));
+        if let Some(zeroed) = condition.zeroed_range {
+            let mut zeroed_data = data.to_vec();
+            zeroed_data[(zeroed.start - offset) as usize..(zeroed.end - offset) as usize].fill(0);
+            data = zeroed_data.into();
+        }
         let mut pages = self.pages.lock();
-        pages.truncate_growth.record_fill(&range);
         // Only `read_last_page` overtakes a deferred write-back, which needs the old copy and then records the same data.
         if pages.has_writable_mapping() && !pages.write_backs.deferred_pages.has_page(&range, u64::MAX) {
-            pages.copies.record_fill(&self.context.store, range, &data, loss_count);
+            pages.copies.record_fill(&self.context.store, range.clone(), &data, loss_count);
+            pages.exposed_pages.record_fill(range);
+            condition
+                .exposed_offsets
+                .into_iter()
+                .for_each(|offset| pages.expose_bytes(&self.context.store, offset));
             drop(pages);
             self.limit_page_copies();
         }
@@ -227,7 +242,7 @@ impl KernelInode {
         let lease = self.lease.get().ok_or(fuser::Errno::EBADF)?;
         self.wait_for_deferred_pages(range.clone()).await;
         let (mut last_excess, mut release, mut has_waited) = (None, Release::CurrentSize, false);
-        let (mut delayed_read, mut park_time) = (DelayedRead(None), None);
+        let (mut delayed_read, mut park_time) = (None, None);
         loop {
             self.wait_for_growth(&range).await;
             let level = self.pages.lock().get_lease_level();
@@ -237,17 +252,19 @@ impl KernelInode {
                 (state.get_max_size(), state.get_overtaken_extension_end())
             };
             let data = lease.read_pages(file, level, offset, length).await.map_err(to_errno)?;
+            let end = offset + data.len() as u64;
             // The lease can end during these waits, so the data is fetched again.
-            if self.wait_for_truncate_raise().await {
+            if self.pages.lock().is_raising_into(end) {
+                self.wait_for_pages(|pages| !pages.is_raising_into(end)).await;
                 continue;
             }
-            if level == PageLeaseLevel::WritablePages && !has_waited {
-                has_waited = self.wait_for_forced_growth(offset, &data).await;
-                if has_waited {
-                    continue;
-                }
+            if !has_waited && self.would_zero_data(offset, &data) {
+                has_waited = true;
+                delayed_read
+                    .get_or_insert_with(|| self.list_range(|pages| &mut pages.delayed_ranges, range.clone()));
+                self.wait_for_punch(range.clone()).await;
+                continue;
             }
-            let end = offset + data.len() as u64;
             let (is_too_large, excess_count) = self.change_state(|state| {
                 if data.len() == length {
                     return (state.may_be_inflated(), state.get_excess_count());
@@ -280,7 +297,6 @@ impl KernelInode {
                 return Ok((data, loss_count));
             }
             delayed_read
-                .0
                 .get_or_insert_with(|| self.list_range(|pages| &mut pages.delayed_ranges, range.clone()));
             release = self
                 .park_read(range.clone(), data.len(), *park_time.get_or_insert_with(Instant::now))

@@ -1,12 +1,13 @@
 //! Keeps the parts of a [`CacheState`] that the next worker needs in the handover store.
 
 use std::ops::{Deref, DerefMut};
+use std::time::Instant;
 
 use parking_lot::{Mutex, MutexGuard};
 use stripefs_client::FileId;
 use stripefs_handover::{Persistent, Record, Store};
 
-use super::state::{AppendRecord, CacheState};
+use super::state::{AppendRecord, CacheState, ReplyRecord};
 
 /// A record with its value.
 struct Slot<T>(Option<(Record<T>, T)>);
@@ -29,13 +30,14 @@ struct Contents {
     file: FileId,
     store: Store,
     append_record: Slot<AppendRecord>,
+    reply_record: Slot<ReplyRecord>,
 }
 
 pub(super) struct PersistentState(Mutex<Contents>);
 
 impl PersistentState {
     pub(super) fn new(state: CacheState, file: FileId, store: Store) -> Self {
-        Self(Mutex::new(Contents { state, file, store, append_record: Slot(None) }))
+        Self(Mutex::new(Contents { state, file, store, append_record: Slot(None), reply_record: Slot(None) }))
     }
 
     pub(super) fn lock(&self) -> StateGuard<'_> {
@@ -47,20 +49,18 @@ impl PersistentState {
         contents.state.restore_append_offsets(value);
         contents.append_record = Slot(Some((record, value)));
     }
+
+    pub(super) fn restore_reply(&self, record: Record<ReplyRecord>, value: ReplyRecord) {
+        let mut contents = self.0.lock();
+        contents.state.restore_reply(value, Instant::now());
+        contents.reply_record = Slot(Some((record, value)));
+    }
 }
 
 /// Updates the records when it is dropped.
 pub(super) struct StateGuard<'a> {
     contents: MutexGuard<'a, Contents>,
     is_changed: bool,
-}
-
-impl StateGuard<'_> {
-    /// Must precede a notification that is sent under this guard.
-    pub(super) fn update_records(&mut self) {
-        let Contents { state, file, store, append_record } = &mut *self.contents;
-        append_record.set_value(store, state.get_append_record(*file));
-    }
 }
 
 impl Deref for StateGuard<'_> {
@@ -81,7 +81,9 @@ impl DerefMut for StateGuard<'_> {
 impl Drop for StateGuard<'_> {
     fn drop(&mut self) {
         if self.is_changed {
-            self.update_records();
+            let Contents { state, file, store, append_record, reply_record } = &mut *self.contents;
+            append_record.set_value(store, state.get_append_record(*file));
+            reply_record.set_value(store, state.get_reply_record(*file));
         }
     }
 }

@@ -28,7 +28,7 @@ impl KernelInode {
         let is_possible =
             self.context.connection.secret_directory.is_open() && self.attributes.lock().is_some();
         if is_possible && !self.state.lock().is_below_measured_size(offset) {
-            let check = self.state.lock().begin_size_check();
+            let check = self.state.lock().begin_measurement();
             let mut measurement = Measurement { inode: self, check, cached_size: None };
             measurement.cached_size = self.query_cached_size().await;
         }

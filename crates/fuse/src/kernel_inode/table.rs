@@ -21,6 +21,8 @@ struct ClosedFile {
 
 pub(crate) struct InodeTable {
     open_inodes: FxHashMap<FileId, Weak<KernelInode>>,
+    /// The inodes whose latest forced reply may be unapplied. The kernel's `FORGET` bounds their number.
+    retained_inodes: FxHashMap<FileId, Arc<KernelInode>>,
     /// Indexed by file ID. The kernel requests a file's attributes just before it opens the file, so an open
     /// rarely has to ask the kernel for its size.
     closed_files: Vec<Option<ClosedFile>>,
@@ -28,7 +30,11 @@ pub(crate) struct InodeTable {
 
 impl Default for InodeTable {
     fn default() -> Self {
-        Self { open_inodes: FxHashMap::default(), closed_files: vec![None; CLOSED_FILE_COUNT] }
+        Self {
+            open_inodes: FxHashMap::default(),
+            retained_inodes: FxHashMap::default(),
+            closed_files: vec![None; CLOSED_FILE_COUNT],
+        }
     }
 }
 
@@ -53,6 +59,18 @@ impl InodeTable {
     pub(crate) fn record_close(&mut self, inode: &KernelInode) {
         let (size, attributes) = (inode.state.lock().get_size(), inode.attributes.lock().clone());
         *self.get_slot(inode.file) = Some(ClosedFile { file: inode.file, size, attributes });
+    }
+
+    /// Follows the record of a forced reply.
+    pub(crate) fn retain_inode(&mut self, inode: Arc<KernelInode>) {
+        self.retained_inodes.insert(inode.file, inode);
+    }
+
+    /// Follows a `FORGET` or a release of `file`.
+    pub(crate) fn release_inode(&mut self, file: FileId) {
+        if self.retained_inodes.get(&file).is_some_and(|inode| !inode.has_forced_reply()) {
+            self.retained_inodes.remove(&file);
+        }
     }
 
     pub(crate) fn find_inode(&self, file: FileId) -> Option<Arc<KernelInode>> {

@@ -12,7 +12,7 @@ use rustix::fs::Statx;
 
 use super::KernelInode;
 use super::connection::OwnCall;
-use super::last_page::LastPage;
+use super::last_page::LastPageUser;
 use super::state::{CacheState, LOCK_TIMEOUT, PARK_TIMEOUT};
 
 static NEXT_CALL_ID: AtomicU64 = AtomicU64::new(1);
@@ -22,13 +22,13 @@ impl KernelInode {
     pub(super) fn start_refresh_call(
         self: &Arc<Self>,
         call: OwnCall,
-        last_page: Option<Arc<LastPage>>,
+        page_user: Option<LastPageUser>,
     ) -> impl Future<Output = io::Result<Statx>> + use<> {
         let (inode, id) = (self.clone(), NEXT_CALL_ID.fetch_add(1, Ordering::Relaxed));
         self.pages.lock().refresh_call_count += 1;
         let task = tokio::spawn(async move {
             let status = inode.context.connection.query_cached_status(OwnCall { id, ..call }).await;
-            drop(last_page);
+            drop(page_user);
             inode.pages.lock().refresh_call_count -= 1;
             let size = inode.state.lock().find_truncation(id);
             if let Some(size) = size {
@@ -60,6 +60,7 @@ impl KernelInode {
                 return result;
             }
             // A parked read waits for a size change without a timeout, and that change may be waiting for this call.
+            // The read's bytes after the refresh's size are exposed, so the kernel's zeros there are never stored.
             // Boxed to keep the future of a write small.
             is_deadlocked =
                 Box::pin(tokio::time::timeout(4 * PARK_TIMEOUT, self.wait_until(is_ready))).await.is_err()

@@ -43,8 +43,13 @@ impl KernelInode {
         let result = change(&mut state);
         let starts_task = state.has_steps() && !self.has_update_task.swap(true, Ordering::Relaxed);
         self.start_lock_call(&mut state);
+        let stale_ranges = state.take_stale_ranges();
         drop(state);
         self.state_change.notify_waiters();
+        if !stale_ranges.is_empty() {
+            let inode = self.clone();
+            tokio::spawn(async move { inode.invalidate_ranges(&stale_ranges).await });
+        }
         if starts_task {
             start_task(&Handle::current(), Box::pin(self.clone().run_steps()));
         }
@@ -67,13 +72,14 @@ impl KernelInode {
                 Step::Raise { old_size, size } => self.raise_size(old_size, size).await,
                 Step::Refresh => self.refresh_attributes().await,
                 Step::Inflate => self.inflate_size().await,
+                Step::Confirm => self.check_marker().await,
                 Step::Wait(deadline) => {
                     _ = timeout_at(deadline.into(), state_change).await;
                     Ok(())
                 }
             };
             if let Err(errno) = result
-                && self.state.lock().has_update()
+                && (step == Step::Confirm || self.state.lock().has_update())
             {
                 {
                     let mut failures = self.failures.lock();
@@ -137,14 +143,7 @@ impl KernelInode {
     pub(super) fn send_size(&self, size: u64) -> impl Future<Output = io::Result<()>> + use<> {
         let (connection, file) = (self.context.connection.clone(), self.file);
         let notifier = connection.clone();
-        let raise = move || {
-            notifier.displace_replies(file)?;
-            notifier.raise_size(file, size)?;
-            // The store leaves an invalid page. A thread that fills such a page uses it even if it was dropped before
-            // the thread woke, and would take its zeros for the data of a later extension.
-            notifier.invalidate_pages(file, &(size - 1..size))
-        };
-        async move { connection.run_blocking(raise).await }
+        async move { connection.run_blocking(move || notifier.raise_and_drop_page(file, size)).await }
     }
 
     async fn raise_size(self: &Arc<Self>, old_size: u64, size: u64) -> Result<()> {
@@ -214,23 +213,21 @@ impl KernelInode {
             // The others are those of the latest reply. The kernel still requests them before each permission check.
             (size, None) => Attributes { size, ..self.build_passive_call().await?.attributes },
         };
-        if self.wait_for_truncations(attributes.size).await {
-            let last_page = Box::pin(self.fetch_last_page(attributes.size)).await;
-            return self.apply_attributes(attributes, last_page).await;
-        }
-        // The size was inflated again while an earlier refresh waits for a parked read. That refresh's size
-        // releases the read, and the next update raises it.
-        let is_deadlocked = {
+        let is_ready = self.wait_for_truncations(attributes.size).await;
+        // The size was inflated again while an earlier refresh waits for a parked read, which only the true size releases.
+        // That refresh then zeroes the read's page, so `exposed_bytes` protects it until it is dropped.
+        let is_deadlocked = !is_ready && self.state.lock().may_be_inflated() && {
             let pages = self.pages.lock();
             pages.has_parked_reads() && pages.refresh_call_count > 0
         };
-        if is_deadlocked && self.state.lock().may_be_inflated() {
-            let size = self.state.lock().limit_to_truncations(attributes.size);
-            tracing::warn!(file = %self.file, size, "a refresh has outlasted its lease, so the kernel gets an old size");
-            self.apply_attributes(Attributes { size, ..attributes }, None).await?;
+        if is_deadlocked {
+            tracing::warn!(file = %self.file, size = attributes.size, "a refresh has outlasted its lease");
+        } else if !is_ready {
+            self.state.lock().restart_update();
+            return Ok(());
         }
-        self.state.lock().restart_update();
-        Ok(())
+        let last_page = Box::pin(self.fetch_last_page(attributes.size)).await;
+        self.apply_attributes(attributes, last_page).await
     }
 
     async fn apply_attributes(
@@ -255,7 +252,12 @@ impl KernelInode {
                 calls.clear();
             }
             if calls.len() < MAX_REFRESH_CALL_COUNT {
-                calls.push(self.start_refresh_call(call.clone(), last_page.clone()));
+                let Some(page_user) = last_page.as_ref().map_or(Some(None), |page| page.add_user().map(Some))
+                else {
+                    self.state.lock().restart_update();
+                    break;
+                };
+                calls.push(self.start_refresh_call(call.clone(), page_user));
             }
             match timeout(REFRESH_CALL_TIMEOUT, calls.next()).await {
                 Ok(Some(Ok(status))) => {
@@ -279,7 +281,10 @@ impl KernelInode {
                 }
                 // The check displaces the replies to these calls, so it must leave them time to be applied.
                 Err(_) if check_time.elapsed() >= LOCK_TIMEOUT => {
-                    if self.raise_for_blocked_refresh(attributes.size).await {
+                    if self.state.lock().may_truncate_pages() {
+                        // This releases the reads that the growth has parked.
+                        self.state.lock().restart_update();
+                    } else if self.raise_for_blocked_refresh(attributes.size).await {
                         calls.clear();
                     }
                     check_time = Instant::now();
@@ -327,32 +332,11 @@ impl KernelInode {
         Ok(())
     }
 
-    /// Takes the inode lock in the background, if the state asks for that.
-    fn start_lock_call(self: &Arc<Self>, state: &mut CacheState) {
-        if self.has_lock_call.load(Ordering::SeqCst) || !state.take_lock_request() {
-            return;
-        }
-        self.has_lock_call.store(true, Ordering::SeqCst);
-        let inode = self.clone();
-        tokio::spawn(async move {
-            if let Ok(call) = inode.build_passive_call().await
-                && let Err(error) = inode.context.connection.pass_inode_lock(call).await
-            {
-                tracing::debug!(file = %inode.file, "cannot take the inode lock: {error}");
-                inode.state.lock().disable_inflation();
-                sleep(FAILURE_INTERVAL).await;
-                // The pause replaces the lock. Old offsets would fail the overwrites of uninspectable callers.
-                inode.state.lock().retire_append_offsets();
-            }
-            inode.has_lock_call.store(false, Ordering::SeqCst);
-            inode.change_state(|_| ());
-        });
-    }
-
     async fn answer_recall(self: Arc<Self>, recall: PageRecall) {
         if recall.is_lost {
             self.handle_lost_lease().await;
         } else {
+            self.wait_for_punches(&recall.ranges).await;
             self.wait_for_last_page_release(&recall.ranges).await;
             self.invalidate_ranges(&recall.ranges).await;
         }
@@ -379,7 +363,7 @@ impl KernelInode {
     }
 
     async fn wait_for_acknowledgement(&self, version: Version) {
-        let is_done = |state: &CacheState| state.is_acknowledged(version) || !state.has_handles();
+        let is_done = |state: &CacheState| state.can_acknowledge(version);
         // The kernel lacks the change until a repetition of the update succeeds, which none can without the file.
         while self
             .wait_until(is_done)

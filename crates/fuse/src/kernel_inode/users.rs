@@ -26,6 +26,11 @@ impl Writer {
     pub(crate) fn new(thread_id: u32, handle: u64) -> Self {
         if thread_id == 0 { Self::Handle(handle) } else { Self::Thread(thread_id) }
     }
+
+    /// Returns 0 if the thread is unknown.
+    pub(super) fn get_thread_id(self) -> u32 {
+        if let Self::Thread(thread_id) = self { thread_id } else { 0 }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -33,6 +38,8 @@ pub(super) struct Users {
     reader_count: usize,
     appender_count: usize,
     writer_count: usize,
+    /// The appenders and writers that have `O_RDWR`.
+    pub(super) mappable_count: usize,
     last_opener: Option<Writer>,
     /// The writer and the end of the latest write.
     last_write: Option<(Writer, u64)>,
@@ -99,6 +106,10 @@ impl Users {
 
     pub(super) fn has_readers(&self) -> bool {
         self.reader_count > 0
+    }
+
+    pub(super) fn has_readable_handles(&self) -> bool {
+        self.reader_count + self.mappable_count > 0
     }
 
     fn has_appenders(&self) -> bool {

@@ -98,8 +98,9 @@ impl KernelInode {
     /// Answers a write-back. The reply must not wait for other mounts, which may be waiting for these pages.
     pub(crate) async fn write_back_pages(self: &Arc<Self>, offset: u64, data: Bytes) {
         let range = offset..offset.saturating_add(data.len() as u64);
-        let (data, arrival_time) = (self.restore_zeroed_bytes(offset, data), Instant::now());
-        self.update_last_page(&range, &data);
+        let (data, arrival_time) =
+            (self.pages.lock().exposed_pages.restore_bytes(offset, data), Instant::now());
+        self.update_last_page(offset, &data);
         let is_single_page = data.len() <= rustix::param::page_size();
         if is_single_page {
             let is_serial = self.pages.lock().write_backs.continues_invalidation(offset);
@@ -253,7 +254,8 @@ impl KernelInode {
                 }
             }),
         };
-        self.discard_last_page(&range, Some(arrival_time));
+        // A refresh may have fetched the page since the arrival.
+        self.update_last_page(offset, &data);
         let mut pages = self.pages.lock();
         pages.write_backs.running_count -= 1;
         let Err(error) = result else {

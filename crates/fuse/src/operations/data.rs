@@ -47,6 +47,18 @@ async fn read_known_bytes(
     }
 }
 
+/// Does what the kernel omits for an allocation up to `end` if its size is inflated.
+async fn check_size_limit(caller: &Caller, open_file: &OpenFile, end: u64) -> Result<()> {
+    let thread = caller.get_thread();
+    if thread.find_file_size_limit().is_some_and(|limit| limit < end)
+        && open_file.file.get_size().await.map_err(to_errno)? < end
+    {
+        thread.send_signal(libc::SIGXFSZ);
+        return Err(Errno::EFBIG);
+    }
+    Ok(())
+}
+
 impl FileSystem {
     pub(crate) async fn read(
         &self,
@@ -97,9 +109,19 @@ impl FileSystem {
             return Ok(());
         }
         let length = data.len() as u64;
-        let mut write = inode.begin_write(caller.to_writer(handle), offset..offset.saturating_add(length));
-        self.clear_privileges(caller, &open_file, flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID))
-            .await?;
+        let mut write = inode.begin_write(
+            caller.to_writer(handle),
+            caller.request_id,
+            offset..offset.saturating_add(length),
+        );
+        let lacks_capability = flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        self.clear_privileges(caller, &open_file, lacks_capability).await?;
+        // `write` outlives these waits, because no recall may wait for a lock call behind them.
+        let finish_write = async || {
+            self.clear_privileges(caller, &open_file, lacks_capability).await?;
+            file.wait_for_limits(length).await;
+            Ok(())
+        };
         let transfer = open_file.describe_transfer(Direction::Write, offset, length);
         let mut placement = find_placement(caller, transfer, &mut write, appends, is_direct).await?;
         match Journal::is_repeated_append(file.get_id()) {
@@ -114,7 +136,7 @@ impl FileSystem {
             let append = Box::pin(file.append_data(data).map_err(to_errno));
             let start = inode.run_change(ChangeExtent::Append, append).await?;
             write.complete_write(start..start + length).await;
-            return Ok(());
+            return finish_write().await;
         }
         let location = self.locate_transfer(caller, &open_file, transfer, is_direct).await?;
         let start = location.offset;
@@ -131,10 +153,11 @@ impl FileSystem {
         };
         inode.run_change(ChangeExtent::Range(start..start.saturating_add(length)), pin!(write_data)).await?;
         write.complete_write(start..start + length).await;
-        location.complete_transfer(&open_file, length).await
+        location.complete_transfer(&open_file, length).await?;
+        finish_write().await
     }
 
-    /// Follows a program's write of `size` bytes. A write-back is never delayed, because a recall can wait for it.
+    /// Follows a program's copy of `size` bytes. A write-back is never delayed, because a recall can wait for it.
     pub(crate) async fn wait_for_limits(&self, handle: FileHandle, size: u64) {
         if let Ok(open_file) = self.files.get(handle) {
             open_file.file.wait_for_limits(size).await;
@@ -145,7 +168,7 @@ impl FileSystem {
     /// write-backs have changed, and reports earlier failures.
     pub(crate) async fn sync(&self, caller: &Caller, handle: FileHandle) -> Result<()> {
         let open_file = self.files.get(handle)?;
-        let _request = open_file.inode.begin_locked_request(LockHolder::Other);
+        let _request = open_file.inode.begin_locked_request(LockHolder::Other, caller.to_call());
         open_file.inode.wait_for_own_syncs().await;
         open_file.inode.sync_write_backs(caller, &open_file.file).await?;
         open_file.inode.take_deferred_failure(caller)
@@ -159,14 +182,22 @@ impl FileSystem {
         mode: FallocateFlags,
     ) -> Result<()> {
         let open_file = self.files.get(handle)?;
-        let request = open_file.inode.begin_locked_request(LockHolder::Allocation);
+        let request = open_file.inode.begin_locked_request(LockHolder::Allocation, caller.to_call());
         self.clear_privileges(caller, &open_file, false).await?;
         let extends = !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
+        if extends && open_file.inode.has_been_inflated() {
+            check_size_limit(caller, &open_file, range.end).await?;
+        }
+        let punches =
+            mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE);
+        if punches {
+            request.begin_punch(range.clone());
+        }
         let change_range = async {
             if !mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
                 open_file.file.allocate_range(range.clone(), extends).await?;
             }
-            if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
+            if punches {
                 open_file.file.punch_hole(range.clone()).await?;
             }
             Ok(())
@@ -207,7 +238,9 @@ impl FileSystem {
             .await?;
         // The kernel has no page at an inflated size.
         if find_distance_from_end(destination_offset).is_none() {
-            destination.inode.prepare_copy_reply(destination_offset..destination_offset + length)?;
+            destination
+                .inode
+                .prepare_copy_reply(destination_offset..destination_offset + length, caller.to_call())?;
         }
         Ok(length)
     }
@@ -219,12 +252,12 @@ impl FileSystem {
         (destination, destination_offset): (&OpenFile, u64),
         length: u64,
     ) -> Result<u64> {
-        let request = destination.inode.begin_locked_request(LockHolder::Allocation);
+        let request = destination.inode.begin_locked_request(LockHolder::Allocation, caller.to_call());
         self.clear_privileges(caller, destination, false).await?;
         // An append can leave the descriptor's position at an inflated size.
         let appends = find_distance_from_end(destination_offset).is_some();
         if appends {
-            request.record_unknown_size();
+            request.record_inflated_extension();
         }
         let (mut copied_length, start_time) = (0, Instant::now());
         while copied_length < length && (copied_length == 0 || start_time.elapsed() < MAX_COPY_DURATION) {

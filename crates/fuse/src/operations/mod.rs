@@ -102,6 +102,12 @@ impl FileSystem {
         self.inodes.lock().acquire_inode(file, &self.context)
     }
 
+    /// Handles `FORGET`, which can also arrive while the kernel keeps the inode.
+    pub(crate) fn forget_inode(&self, file: FileId) {
+        self.forget_permissions(file);
+        self.inodes.lock().release_inode(file);
+    }
+
     pub(crate) async fn get_attributes(&self, caller: &Caller, file: FileId) -> Result<FileAttr> {
         self.recent_lookups.lock().record_attribute_request(caller.thread_id);
         if self.take_deferred_refusal(caller) == Some(file) {
@@ -136,7 +142,7 @@ impl FileSystem {
         handle: FileHandle,
     ) -> Result<FileAttr> {
         let OpenFile { file, inode, .. } = &*self.files.get(handle)?;
-        let request = inode.begin_locked_request(LockHolder::SizeUser);
+        let request = inode.begin_locked_request(LockHolder::SizeUser, caller.to_call());
         // The seek needs only the size, and the kernel does not apply the other attributes, which may be old.
         let query_in_outage = async {
             let size = self.client.query_size_in_outage(file.get_id()).await?;
@@ -147,7 +153,7 @@ impl FileSystem {
             result = file.get_attributes() => result.map_err(to_errno)?,
             Some(attributes) = Box::pin(query_in_outage) => attributes,
         };
-        request.prepare_seek_reply(caller.to_writer(handle), &attributes).await?;
+        request.prepare_seek_reply(&attributes).await?;
         Ok(to_fuse_attributes(&attributes))
     }
 
@@ -176,9 +182,9 @@ impl FileSystem {
     }
 
     /// Answers the mount's own request for the kernel's inode lock.
-    pub(crate) async fn hold_inode_lock(&self, file: FileId) {
+    pub(crate) async fn hold_inode_lock(&self, caller: &Caller, file: FileId) {
         if let Some(inode) = self.find_inode(file) {
-            inode.hold_inode_lock().await;
+            inode.hold_inode_lock(caller.to_call()).await;
         }
     }
 }

@@ -1,7 +1,9 @@
 //! Changes of names and attributes that need more than one library call's arguments.
 
 use fuser::{Errno, FileAttr, FileHandle, RenameFlags};
-use stripefs_client::{AttributeChanges, Attributes, Error, FileError, FileId, RenameMode, TimeChange};
+use stripefs_client::{
+    AttributeChanges, Attributes, Error, FileError, FileId, FileKind, RenameMode, TimeChange,
+};
 use stripefs_layout::MAX_FILE_SIZE;
 
 use super::recent_lookups::Lookup;
@@ -105,7 +107,7 @@ impl FileSystem {
         // The request retires the sizes that the kernel may have read before it.
         let may_be_kernel_size =
             changes.size.is_some_and(|size| inode.classify_truncate(caller.request_id, size));
-        let request = inode.begin_locked_request(holder);
+        let request = inode.begin_locked_request(holder, caller.to_call());
         if changes.size.is_some_and(|size| size > MAX_FILE_SIZE) {
             // This also ends the kernel's own truncate to an inflated size.
             return Err(Errno::EFBIG);
@@ -131,6 +133,7 @@ impl FileSystem {
             }
             inode.wait_for_deferred_pages(0..u64::MAX).await;
         }
+        let requested_size = changes.size;
         let extent = changes.size.map(|size| ChangeExtent::Truncate { size });
         let change = Box::pin(async {
             let Some(open_file) = open_file else {
@@ -151,7 +154,7 @@ impl FileSystem {
         if result.is_err() && changes_size {
             request.record_unknown_size();
         }
-        self.report_forced_attributes(caller, request, result).await
+        self.report_forced_attributes(caller, request, requested_size, result).await
     }
 
     pub(crate) async fn create_link(
@@ -161,9 +164,9 @@ impl FileSystem {
         parent: FileId,
         name: &[u8],
     ) -> Result<FileAttr> {
-        let request = self.acquire_inode(file).begin_locked_request(LockHolder::SizeUser);
+        let request = self.acquire_inode(file).begin_locked_request(LockHolder::SizeUser, caller.to_call());
         let result = self.client.create_link(&caller.get_user(), file, parent, name).await;
-        self.report_forced_attributes(caller, request, result).await
+        self.report_forced_attributes(caller, request, None, result).await
     }
 
     /// Converts attributes for a reply that the kernel never discards.
@@ -171,13 +174,19 @@ impl FileSystem {
         &self,
         caller: &Caller,
         request: LockedRequest,
+        requested_size: Option<u64>,
         result: stripefs_client::Result<Attributes>,
     ) -> Result<FileAttr> {
-        let attributes = request
-            .prepare_forced_reply((caller.thread_id, caller.is_resent), result.map_err(to_errno)?)
-            .await?;
+        let attributes = result.map_err(to_errno)?;
+        let (inode, access_time) = (self.acquire_inode(attributes.file), attributes.access_time);
+        let attributes = request.prepare_forced_reply(caller.is_resent, requested_size, attributes).await?;
         self.kernel_permissions.record_forced_reply(&attributes);
-        self.inodes.lock().record_attributes(&attributes);
+        let mut inodes = self.inodes.lock();
+        // Only this reply may have its marker.
+        inodes.record_attributes(&Attributes { access_time, ..attributes.clone() });
+        if attributes.kind == FileKind::Regular {
+            inodes.retain_inode(inode);
+        }
         Ok(to_fuse_attributes(&attributes))
     }
 

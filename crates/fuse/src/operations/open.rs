@@ -17,7 +17,7 @@ use super::{FileSystem, Result};
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::handles::{FileRecord, OpenFile};
 use crate::inspection::Thread;
-use crate::kernel_inode::{HandleUse, KernelInode, Writer, is_own_thread};
+use crate::kernel_inode::{Call, HandleUse, KernelInode, Writer, is_own_thread};
 use crate::reply::NewHandle;
 use crate::request::Caller;
 use crate::ring_position::RingPosition;
@@ -76,6 +76,15 @@ impl Drop for PendingOpen<'_> {
     }
 }
 
+/// Withdraws the record of a reply to `CREATE` unless that reply is sent.
+struct PendingCreation<'a>(&'a Arc<KernelInode>, Call);
+
+impl Drop for PendingCreation<'_> {
+    fn drop(&mut self) {
+        self.0.cancel_creation(self.1);
+    }
+}
+
 impl FileSystem {
     /// The kernel implements `O_TRUNC` with a separate request, under its inode lock.
     pub(crate) async fn open(&self, caller: &Caller, file_id: FileId, flags: OpenFlags) -> Result<NewHandle> {
@@ -97,6 +106,7 @@ impl FileSystem {
             // This spares the first write a request to the metadata service.
             self.query_privileges(&file, &inode).await?;
         }
+        inode.wait_for_forced_reply().await;
         let handle = self.insert_file(caller, file, flags)?;
         let pending_open = PendingOpen(self, handle);
         inode.wait_until_current().await?;
@@ -120,14 +130,14 @@ impl FileSystem {
         let _reference = self.context.connection.secret_directory.add_reference(caller.get_thread());
         let user = &caller.get_user();
         let access = if is_writable(flags) { AccessMode::ReadWrite } else { AccessMode::Read };
-        let (file, attributes) = loop {
+        let ((file, attributes), is_truncating) = loop {
             match self.client.create_file(user, parent, name, mode, None, access).await {
                 // Another mount created the name after the kernel's lookup.
                 Err(Error::File(FileError::AlreadyExists)) if flags.0 & libc::O_EXCL == 0 => {}
-                result => break result.map_err(to_errno)?,
+                result => break (result.map_err(to_errno)?, false),
             }
             match self.open_existing_entry(user, parent, name, flags, clears_privileges).await {
-                Ok(Some(opened)) => break opened,
+                Ok(Some(opened)) => break (opened, flags.0 & libc::O_TRUNC != 0),
                 // The kernel repeats the lookup, and handles a link, a directory or a special file itself.
                 Ok(None) => return Err(Errno::ESTALE),
                 Err(Error::File(FileError::NotFound | FileError::StaleHandle)) => {}
@@ -135,12 +145,18 @@ impl FileSystem {
             }
         };
         self.inodes.lock().record_attributes(&attributes);
-        let (inode, reply) = (self.acquire_inode(attributes.file), to_fuse_attributes(&attributes));
-        inode.record_creation(caller.thread_id, attributes);
+        let inode = self.acquire_inode(attributes.file);
+        if is_truncating {
+            // No recall reports this mount's own truncate, and no `SETATTR` follows.
+            inode.invalidate_pages(WHOLE_FILE).await;
+        }
+        inode.wait_for_forced_reply().await;
+        let reply = to_fuse_attributes(&inode.record_creation(caller.to_call(), attributes, is_truncating));
+        let pending_creation = PendingCreation(&inode, caller.to_call());
         let handle = self.insert_file(caller, file, flags)?;
         let pending_open = PendingOpen(self, handle);
         inode.wait_for_copy_end().await;
-        std::mem::forget(pending_open);
+        std::mem::forget((pending_open, pending_creation));
         Ok((reply, NewHandle { handle, keeps_pages: inode.has_leased_pages() }))
     }
 
@@ -244,11 +260,14 @@ impl FileSystem {
         if open_file.access_mode != OpenAccMode::O_WRONLY {
             self.store.get_header().readable_handle_count.fetch_sub(1, Ordering::SeqCst);
         }
-        open_file.inode.remove_mappable_handle(&open_file);
+        if open_file.access_mode == OpenAccMode::O_RDWR {
+            open_file.inode.remove_mappable_handle(&open_file);
+        }
         open_file.inode.remove_page_reader(&open_file);
         open_file.inode.remove_handle(open_file.usage);
         open_file.secret_directory.lock().take();
         self.inodes.lock().record_close(&open_file.inode);
+        self.inodes.lock().release_inode(open_file.file.get_id());
         let pending_release = PendingRelease::new(&open_file.inode);
         let close = async move {
             let _pending_release = pending_release;

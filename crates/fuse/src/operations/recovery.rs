@@ -9,7 +9,7 @@ use stripefs_handover::StoreError;
 use super::FileSystem;
 use super::directory::DirectoryRecord;
 use crate::handles::FileRecord;
-use crate::kernel_inode::{AppendRecord, restore_pages};
+use crate::kernel_inode::{AppendRecord, ReplyRecord, restore_pages};
 use crate::ring_position::PositionRecord;
 
 impl FileSystem {
@@ -34,6 +34,13 @@ impl FileSystem {
                 inode.restore_append_offsets(record, value);
             }
         }
+        let mut answered_files = Vec::new();
+        for (record, value) in self.store.take_records::<ReplyRecord>()? {
+            let inode = self.acquire_inode(value.file);
+            inode.restore_reply(record, value);
+            self.inodes.lock().retain_inode(inode);
+            answered_files.push(value.file);
+        }
         inodes.values().for_each(|inode| inode.reset_kernel_cache());
         for (record, value) in file_records {
             if let Some(file) = files.remove(&value.client_handle) {
@@ -46,6 +53,8 @@ impl FileSystem {
             }
         }
         inodes.values().for_each(|inode| inode.resume_pages());
+        // The predecessor may have read their `FORGET`.
+        answered_files.into_iter().for_each(|file| self.inodes.lock().release_inode(file));
         files.into_values().for_each(|file| self.close_orphaned_file(file));
         for (file, leases) in page_leases {
             let inode = self.acquire_inode(file);
@@ -65,7 +74,7 @@ impl FileSystem {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::kernel_inode::{DeferredFailure, DeferredPage, PageCopy, PageState};
+    use crate::kernel_inode::{DeferredFailure, DeferredPage, ExposedBytes, PageCopy, PageState};
 
     #[test]
     fn records_keep_their_encoding() {
@@ -81,6 +90,8 @@ mod tests {
             .add_root::<PositionRecord>("RingPosition")
             .add_root::<super::super::RequestRecord>("UnfinishedRequest")
             .add_root::<super::super::refused_lookups::DeferredRefusal>("DeferredRefusal")
+            .add_root::<ReplyRecord>("UnappliedReply")
+            .add_root::<ExposedBytes>("ExposedBytes")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/handover.schema"));
     }
 }

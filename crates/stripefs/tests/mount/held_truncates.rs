@@ -20,22 +20,21 @@ fn bind_current_thread(cpu: usize) {
     }
 }
 
-/// A real-time thread occupies the CPU of the truncate. If the calls outlast it, the expected result is the same.
-#[test]
-fn store_of_zero_during_an_extending_truncate_replaces_a_remote_write() {
-    let cluster = start_cluster(2);
-    let file = cluster.open_file(0, "file");
-    file.write_all_at(&[1], 0).unwrap();
-    let (mapping, truncated_file) = (Mapping::new(&file, PAGE_SIZE), file.try_clone().unwrap());
-    assert_eq!(mapping.load_byte(0), 1);
+/// Runs `during_call` while a real-time thread occupies the CPU of `call`, from before its reply on. That ends after
+/// [`MAX_HOLD_DURATION`], because `during_call` may wait for `call`.
+pub fn run_during_preempted_call<T>(
+    cluster: &TestCluster,
+    (system_call, call): (i64, impl FnOnce() + Send + 'static),
+    during_call: impl FnOnce() -> T,
+) -> T {
     // SAFETY: the call has no arguments.
     let cpu = unsafe { libc::sched_getcpu() } as usize;
-    let pause = pause_storage_servers(&cluster);
-    let truncate = spawn_blocked_thread(libc::SYS_ftruncate, move || {
+    let pause = pause_storage_servers(cluster);
+    let caller = spawn_blocked_thread(system_call, move || {
         bind_current_thread(cpu);
-        truncated_file.set_len(3)
+        call()
     });
-    // The truncate's first request is a probe.
+    // The call's first request can be a probe.
     std::thread::sleep(Duration::from_millis(100));
     let (end_sender, end_receiver) = channel::<()>();
     let occupant = std::thread::spawn(move || {
@@ -51,16 +50,32 @@ fn store_of_zero_during_an_extending_truncate_replaces_a_remote_write() {
         }
     });
     drop(pause);
-    // A recall before the reply would raise the kernel's size.
-    std::thread::sleep(Duration::from_millis(150));
-    let remote = cluster.open_file(1, "file");
-    wait_until("the file is extended", || remote.metadata().unwrap().len() == 3);
-    remote.write_all_at(&[2, 2], 1).unwrap();
-    assert_eq!(mapping.load_byte(1), 2);
-    mapping.store_byte(1, 0);
+    let result = during_call();
     drop(end_sender);
     occupant.join().unwrap();
-    truncate.handle.join().unwrap().unwrap();
+    caller.handle.join().unwrap();
+    result
+}
+
+/// If the calls outlast the preemption, the expected result is the same.
+#[test]
+fn store_of_zero_during_an_extending_truncate_replaces_a_remote_write() {
+    let cluster = start_cluster(2);
+    let file = cluster.open_file(0, "file");
+    file.write_all_at(&[1], 0).unwrap();
+    let (mapping, truncated_file) = (Mapping::new(&file, PAGE_SIZE), file.try_clone().unwrap());
+    assert_eq!(mapping.load_byte(0), 1);
+    let truncate = move || truncated_file.set_len(3).unwrap();
+    let remote = run_during_preempted_call(&cluster, (libc::SYS_ftruncate, truncate), || {
+        // A recall before the reply would raise the kernel's size.
+        std::thread::sleep(Duration::from_millis(150));
+        let remote = cluster.open_file(1, "file");
+        wait_until("the file is extended", || remote.metadata().unwrap().len() == 3);
+        remote.write_all_at(&[2, 2], 1).unwrap();
+        assert_eq!(mapping.load_byte(1), 2);
+        mapping.store_byte(1, 0);
+        remote
+    });
     mapping.sync_pages();
     assert_eq!(read_content(&remote), [1, 0, 2]);
 }

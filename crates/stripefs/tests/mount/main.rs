@@ -23,6 +23,7 @@ mod helpers;
 mod import;
 mod inherited_files;
 mod jobs;
+mod late_replies;
 mod locks;
 mod lost_lease;
 mod mapped_end;

@@ -179,3 +179,14 @@ async fn a_waiting_write_sends_no_data_and_so_holds_no_credit() {
     tokio::join!(file.write_at(0, create_data(2, UNIT)), watch_requests).0.unwrap();
     assert_eq!(read_runs(&file).await, [(2, UNIT)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_truncate_to_the_same_size_waits_for_no_second_copy() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, 100)).await.unwrap();
+    let _connections = isolate_survivor(&cluster, list_replica_addresses(&client, file.get_id()).await[0]);
+    assert_eq!(timeout(CALL_TIMEOUT, file.truncate_to_same_size(100)).await, Ok(false));
+    timeout(CALL_TIMEOUT, file.set_size(100)).await.unwrap().unwrap();
+}

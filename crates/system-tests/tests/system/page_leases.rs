@@ -919,3 +919,38 @@ async fn a_bounded_number_of_leases_leaves_the_leader_for_coordinators() {
     sleep_seconds(5).await;
     assert_eq!(count_evictions(), EXCESS_COUNT);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_truncate_to_the_same_size_publishes_another_clients_running_extension() {
+    let cluster = Cluster::start().await;
+    let ((writer, link), (truncator, _)) = (cluster.open_file().await, cluster.open_file().await);
+    writer.write_at(0, create_data(1, 10)).await.unwrap();
+    truncator.write_at(0, create_data(1, 1)).await.unwrap();
+    let mount = Mount::start(&cluster).await;
+    link.set_interceptor(|request| match request {
+        Request::Storage(StorageRequest::PublishChange(_)) => Fault::Refuse,
+        _ => Fault::None,
+    });
+    let truncate = async {
+        sleep(INVALIDATION_TIME).await;
+        assert_eq!(mount.get_size(), 10);
+        assert!(truncator.truncate_to_same_size(20).await);
+        assert_eq!(mount.get_size(), 20);
+    };
+    tokio::join!(writer.write_at(10, create_data(2, 10)), truncate).0.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_truncate_to_the_same_size_waits_for_no_recall_of_a_write_back() {
+    let cluster = Cluster::start().await;
+    let [mount, other] = [Mount::start(&cluster).await, Mount::start(&cluster).await];
+    mount.file.write_at(0, create_data(1, 10)).await.unwrap();
+    other.read_page(PageLeaseLevel::WritablePages).await;
+    other.content.lock().dirty_bytes = Some(create_data(2, 2));
+    other.content.lock().is_truncating = true;
+    let changes = Vec::from_iter(Some(0..1));
+    mount.file.write_back(5, create_data(3, 1), changes, None, Duration::ZERO).await.unwrap();
+    let start_time = Instant::now();
+    assert!(mount.file.truncate_to_same_size(10).await);
+    assert!(start_time.elapsed() < PROMPT_REPLY_TIME);
+}

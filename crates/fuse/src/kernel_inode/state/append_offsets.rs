@@ -66,7 +66,7 @@ impl CacheState {
     fn get_current_append_offsets(&self) -> Option<Bounds> {
         if self.update.is_none() && self.is_inflated {
             None
-        } else if self.may_be_inflated() || self.is_refreshing() {
+        } else if self.may_be_inflated() || self.is_refreshing() || self.get_overtaken_extension_end() > 0 {
             self.append_offsets.sizes
         } else {
             Some(self.size)

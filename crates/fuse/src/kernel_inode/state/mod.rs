@@ -9,16 +9,20 @@
 //! - A reply that changes the size zeroes the last page after that size, once that page is unlocked.
 //! - The reply to `SETATTR` or `LINK` is *forced*: it always replaces the size.
 //! - An asynchronous write that is within the size at its submission outlives its lock, and never raises the size.
-//! - The caller's thread applies a reply when it wakes, and then releases the inode lock. So only a later request
-//!   from that thread or under that lock shows that a reply has been applied.
+//! - The caller's thread applies a reply when it wakes, and then releases the inode lock. `replies` has the evidence for that.
+//!
+//! `journal/unapplied-replies.md` has the invariants.
 
 mod append_offsets;
+mod extensions;
 mod opens;
 mod page_reads;
+mod replies;
 mod size_checks;
 mod steps;
 mod writes;
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -26,8 +30,14 @@ use stripefs_client::Attributes;
 
 use self::append_offsets::AppendOffsets;
 pub(crate) use self::append_offsets::AppendRecord;
+pub(super) use self::extensions::EarlyRaise;
+use self::extensions::UnappliedExtension;
+use self::opens::Creation;
 use self::page_reads::AnsweredSizeChange;
 pub(super) use self::page_reads::{Release, SizeMeasurement};
+pub(super) use self::replies::ReplyKind;
+use self::replies::UnappliedReply;
+pub(crate) use self::replies::{Call, ReplyRecord};
 pub(super) use self::size_checks::SizeCheck;
 use self::size_checks::SizeChecks;
 pub(super) use self::steps::Step;
@@ -38,7 +48,7 @@ use super::users::{HandleUse, Users, Writer};
 
 /// Far past the largest file size. `FIONREAD` truncates it to -1, and no program locks bytes near it.
 pub(crate) const INFLATED_SIZE: u64 = (0x4aaa << 48) - 1;
-/// Bounds every wait for the inode lock, whose holder may be waiting for this mount or for another.
+/// Bounds each wait that only avoids a retry or a delay, because its event may be waiting for this mount or for another.
 pub(super) const LOCK_TIMEOUT: Duration = Duration::from_millis(100);
 /// After this time, a size change that has not returned is assumed to wait for this mount.
 pub(super) const PARK_TIMEOUT: Duration = Duration::from_millis(500);
@@ -111,36 +121,11 @@ pub(super) enum ReplyCondition {
     Update(Version),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum ReplyKind {
-    /// It can only raise the size.
-    Extension,
-    /// The caller has yet to read the size.
-    Seek,
-    /// Any reply of the previous worker.
-    Unknown,
-    Forced {
-        size: u64,
-        version: Version,
-    },
-}
-
-/// The latest reply under the exclusive inode lock, until the kernel is known to have applied it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct UnappliedReply {
-    kind: ReplyKind,
-    caller: Option<Writer>,
-    deadline: Instant,
-    /// An update has not waited for it, and must be repeated.
-    is_overtaken: bool,
-    /// The size to which it, or a later extension, raises the kernel's.
-    end: u64,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct CacheState {
     users: Users,
-    /// The kernel's size once it has applied all replies, unless it is inflated or unknown.
+    /// Contains the kernel's size whichever replies it has applied, unless that is inflated or unknown. Only an overtaken
+    /// extension can exceed it.
     size: Bounds,
     permissions: Option<Permissions>,
     is_inflated: bool,
@@ -149,8 +134,6 @@ pub(super) struct CacheState {
     can_inflate: bool,
     /// The kernel's size may be anything, until a refresh or a forced reply.
     is_size_unknown: bool,
-    /// The largest size that the kernel may have had before it was lowered.
-    size_before_shrink: u64,
     needs_refresh: bool,
     append_offsets: AppendOffsets,
     /// The offsets are persistent from the first writable handle to the last.
@@ -166,10 +149,9 @@ pub(super) struct CacheState {
     /// Other mounts need not wait for it, although this mount's size change may delay its update.
     acknowledged_version: Version,
     applied_version: Version,
-    /// The replies to `CREATE` that may be unapplied. Each would replace an inflated size.
-    pending_creation_count: usize,
-    /// Until then the first update waits for those replies, so that it can inflate instead of taking a lease.
-    inflation_deadline: Option<Instant>,
+    /// The version of the latest update that corrects the size after a late reply. Each acknowledgement waits for it.
+    repair_version: Version,
+    creation: Option<Creation>,
     /// A version that was acknowledged without lowering the kernel's size.
     deferred_version: Version,
     /// Counts the events after which the kernel's size may exceed the file's.
@@ -196,8 +178,12 @@ pub(super) struct CacheState {
     /// A forced reply is being prepared, which would undo an update.
     is_frozen: bool,
     unapplied_reply: Option<UnappliedReply>,
-    /// The kernel's size before the latest forced reply, if it was queried. An update that overtakes that reply changes `size`.
-    size_before_forced_reply: Option<u64>,
+    unapplied_extension: Option<UnappliedExtension>,
+    /// The range of a punch that has no reply yet.
+    running_punch: Option<Range<u64>>,
+    stale_ranges: Vec<Range<u64>>,
+    /// The IDs of the latest request under the exclusive inode lock, and of the latest that has used the size.
+    last_lock_ids: (u64, u64),
     pending_probe_count: usize,
     /// The number of announced size changes, and when the latest announcement expires.
     probes: Option<(usize, Instant)>,
@@ -219,7 +205,6 @@ impl CacheState {
             has_been_inflated: false,
             can_inflate: true,
             is_size_unknown: size.is_none(),
-            size_before_shrink: 0,
             needs_refresh: false,
             append_offsets: AppendOffsets::default(),
             has_append_record: false,
@@ -232,8 +217,8 @@ impl CacheState {
             applied_version: Version::default(),
             deferred_version: Version::default(),
             excess_count: 0,
-            pending_creation_count: 0,
-            inflation_deadline: None,
+            repair_version: Version::default(),
+            creation: None,
             allocation_conflict_time: None,
             answered_size_change: None,
             page_read_times: Vec::new(),
@@ -248,7 +233,10 @@ impl CacheState {
             lock_holders: Vec::new(),
             is_frozen: false,
             unapplied_reply: None,
-            size_before_forced_reply: None,
+            unapplied_extension: None,
+            running_punch: None,
+            stale_ranges: Vec::new(),
+            last_lock_ids: (0, 0),
             pending_probe_count: 0,
             probes: None,
             is_probe_cached: false,
@@ -266,13 +254,10 @@ impl CacheState {
         if !self.has_append_record {
             self.include_append_offsets(Bounds { min: 0, max: u64::MAX });
         }
-        self.unapplied_reply = Some(UnappliedReply {
-            kind: ReplyKind::Unknown,
-            caller: None,
-            deadline: now,
-            is_overtaken: true,
-            end: 0,
-        });
+        if self.unapplied_reply.is_none() {
+            self.record_reply(ReplyKind::Unknown, Call { request_id: u64::MAX, thread_id: 0 }, now);
+        }
+        self.mark_overtaken_reply();
         self.request_update();
     }
 
@@ -282,6 +267,10 @@ impl CacheState {
 
     pub(super) fn get_min_size(&self) -> Option<u64> {
         self.get_size().map(|size| size.min)
+    }
+
+    pub(super) fn get_exact_size(&self) -> Option<u64> {
+        self.get_min_size().filter(|size| self.has_size(*size))
     }
 
     pub(super) fn has_size(&self, size: u64) -> bool {
@@ -338,11 +327,31 @@ impl CacheState {
         }
     }
 
+    /// Follows the addition of an `O_RDWR` handle.
+    pub(super) fn add_mappable_handle(&mut self) {
+        self.users.mappable_count += 1;
+    }
+
+    pub(super) fn remove_mappable_handle(&mut self) {
+        self.users.mappable_count -= 1;
+    }
+
+    /// Returns whether a read or a write-back can lock a page.
+    pub(super) fn has_readable_handles(&self) -> bool {
+        self.users.has_readable_handles()
+    }
+
     pub(super) fn remove_handle(&mut self, usage: HandleUse) {
         self.users.remove_handle(usage);
         self.has_append_record &= self.users.has_writable_handles();
         if !self.has_handles() {
             self.record_sent_size(0);
+            // A call through a handle delays its release. A forced reply needs no handle.
+            self.record_applied_extension();
+            self.record_applied_creation();
+            if !self.has_forced_reply() {
+                self.record_applied_reply();
+            }
             // The attribute replies of a closed file are not displaced, so they may replace an inflated size.
             self.is_size_unknown |= std::mem::take(&mut self.is_inflated);
             (self.update, self.unleased_version) = (None, Some(self.requested_version));
@@ -353,7 +362,7 @@ impl CacheState {
     /// Records that another mount has changed the size, or that the lease is lost.
     pub(super) fn record_recall(&mut self, is_lost: bool) -> Version {
         self.users.has_recall_during_write |=
-            !is_lost && self.writes.iter().any(|(_, write)| write.is_positional);
+            !is_lost && self.writes.iter().any(|(_, write)| write.is_positional && !write.is_stored);
         let version = self.request_update();
         if is_lost {
             (self.unleased_version, self.lost_version) = (Some(version), version);
@@ -367,11 +376,10 @@ impl CacheState {
     pub(super) fn begin_unleased_period(&mut self, has_writable_mapping: bool, now: Instant) -> bool {
         let inflates = (has_writable_mapping || self.users.has_readers())
             && !self.is_inflated
-            && !self.may_size_change_wait_for_page(now)
-            && !self.is_seeking(now);
+            && !self.may_size_change_wait_for_page(now);
         if inflates {
             // The kernel may have applied that reply before the inflation.
-            self.unapplied_reply.iter_mut().for_each(|reply| reply.is_overtaken = true);
+            self.mark_overtaken_reply();
             self.record_excess();
         }
         inflates
@@ -384,9 +392,17 @@ impl CacheState {
         self.request_update();
     }
 
-    /// Returns whether `lseek(SEEK_END)` has its reply, and may not have read the size yet.
-    pub(super) fn is_seeking(&self, now: Instant) -> bool {
-        self.unapplied_reply.is_some_and(|reply| reply.kind == ReplyKind::Seek && now < reply.deadline)
+    /// Records a change whose effect on the kernel's size is unknown.
+    pub(super) fn record_unknown_size(&mut self) {
+        self.is_inflated = false;
+        self.record_excess();
+    }
+
+    /// Records that a late reply may have given the kernel `size` after an update.
+    fn repair_size(&mut self, size: u64) {
+        self.record_overtaken_size(size);
+        self.needs_refresh = true;
+        self.repair_version = self.request_update();
     }
 
     /// Returns whether a remote truncate has returned that this mount's size change keeps from the kernel.
@@ -402,13 +418,6 @@ impl CacheState {
         self.lock_holders.contains(&LockHolder::Truncate)
     }
 
-    fn may_get_forced_size(&self) -> bool {
-        self.pending_creation_count > 0
-            || self
-                .unapplied_reply
-                .is_some_and(|reply| matches!(reply.kind, ReplyKind::Forced { .. } | ReplyKind::Unknown))
-    }
-
     pub(super) fn needs_refresh(&self) -> bool {
         self.needs_refresh
     }
@@ -417,15 +426,8 @@ impl CacheState {
     pub(super) fn record_end_of_file(&mut self, offset: u64) {
         self.record_sent_size(offset);
         if offset < self.size.min {
-            self.record_shrink();
             self.widen_size(offset);
         }
-    }
-
-    /// Precedes a reply that may lower the kernel's size.
-    fn record_shrink(&mut self) {
-        self.size_before_shrink =
-            self.size_before_shrink.max(self.get_size().map_or(u64::MAX, |size| size.max));
     }
 
     fn widen_size(&mut self, size: u64) {
@@ -439,6 +441,9 @@ impl CacheState {
     pub(super) fn prepare_reply(&mut self, size: u64, permissions: Permissions) -> ReplyCondition {
         let has_new_permissions = self.permissions.replace(permissions).is_some_and(|old| old != permissions);
         if !self.has_handles() {
+            if self.unapplied_reply.is_some_and(|reply| reply.find_pending_size() != Some(size)) {
+                self.mark_overtaken_reply();
+            }
             self.widen_size(size);
             return ReplyCondition::None;
         }
@@ -450,8 +455,8 @@ impl CacheState {
             ReplyCondition::Displace
         } else if !self.has_size(size) {
             ReplyCondition::Update(self.request_update())
-        } else if self.unapplied_reply.is_some() {
-            // The kernel may still have the previous size.
+        } else if !self.has_applied_size(size) {
+            // The kernel may have another size, or a marker.
             ReplyCondition::Displace
         } else {
             self.record_sent_size(size);
@@ -481,6 +486,12 @@ impl CacheState {
         if !self.has_applied_size(size) {
             self.truncations.push((call_id, size));
         }
+        // An unknown size has no bounds, and the append offsets have `size` already.
+        if self.is_size_unknown {
+            self.size.min = self.size.min.min(size);
+        } else {
+            self.widen_size(size);
+        }
         Some(size)
     }
 
@@ -492,81 +503,18 @@ impl CacheState {
         self.truncations.retain(|(id, _)| *id != call_id);
     }
 
-    pub(super) fn limit_to_truncations(&self, size: u64) -> u64 {
-        self.truncations.iter().map(|(_, size)| *size).fold(size, u64::min)
-    }
-
     pub(super) fn has_truncation_before(&self, end: u64) -> bool {
         self.truncations.iter().any(|(_, size)| *size < end)
     }
 
     /// Stops updates until the forced reply. Attributes from before `get_version` changed are too old for it.
     pub(super) fn freeze(&mut self) {
-        self.record_shrink();
         (self.is_frozen, self.update) = (true, None);
         self.is_size_unknown |= std::mem::take(&mut self.is_inflated);
     }
 
     pub(super) fn unfreeze(&mut self) {
         self.is_frozen = false;
-    }
-
-    /// `version` is the one from before the query of the attributes.
-    pub(super) fn record_forced_reply(
-        &mut self,
-        (size, permissions): (u64, Permissions),
-        version: Version,
-        caller: Option<Writer>,
-        now: Instant,
-    ) {
-        self.permissions = Some(permissions);
-        self.record_sent_size(size);
-        self.widen_size(size);
-        self.record_reply(ReplyKind::Forced { size, version }, caller, now);
-    }
-
-    pub(super) fn record_seek_reply(&mut self, caller: Writer, now: Instant) {
-        self.record_reply(ReplyKind::Seek, Some(caller), now);
-    }
-
-    fn record_reply(&mut self, kind: ReplyKind, caller: Option<Writer>, now: Instant) {
-        let deadline = now + LOCK_TIMEOUT;
-        self.unapplied_reply = Some(UnappliedReply { kind, caller, deadline, is_overtaken: false, end: 0 });
-    }
-
-    /// Records any request of a thread, whose previous call has therefore returned.
-    pub(super) fn record_request(&mut self, thread_id: u32) {
-        if self.unapplied_reply.is_some_and(|reply| reply.caller == Some(Writer::Thread(thread_id))) {
-            self.record_applied_reply();
-        }
-    }
-
-    fn record_applied_reply(&mut self) {
-        match self.unapplied_reply.take() {
-            Some(UnappliedReply { is_overtaken: true, kind, end, .. }) => {
-                self.record_overtaken_size(match kind {
-                    ReplyKind::Forced { size, .. } => size,
-                    _ => end.max(self.size.min),
-                });
-                self.needs_refresh = true;
-                self.request_update();
-            }
-            Some(UnappliedReply { kind: ReplyKind::Forced { size, version }, end, .. }) => {
-                // A write that the mount could not order after this reply may have extended the file since.
-                self.size = Bounds { min: size, max: size.max(end) };
-                (self.is_size_unknown, self.is_probe_cached) = (false, false);
-                if self.has_lease() || !self.has_handles() {
-                    self.complete_version(version);
-                } else {
-                    // The size is true now, but only a query takes the lease that keeps it so.
-                    self.request_update();
-                }
-                if end > size {
-                    self.request_update();
-                }
-            }
-            _ => {}
-        }
     }
 
     // Requests under the inode lock.
@@ -582,8 +530,10 @@ impl CacheState {
         self.probes = Some((self.probes.map_or(0, |(count, _)| count) + 1, now + PROBE_TIMEOUT));
     }
 
-    pub(super) fn add_lock_holder(&mut self, holder: LockHolder) {
-        self.record_applied_reply();
+    pub(super) fn add_lock_holder(&mut self, holder: LockHolder, request_id: u64) {
+        self.record_applied_replies();
+        self.last_lock_ids =
+            (request_id, if holder == LockHolder::Other { self.last_lock_ids.1 } else { request_id });
         self.answered_size_change = None;
         self.lock_holders.push(holder);
         self.mark_overtaken_writes();
@@ -601,45 +551,14 @@ impl CacheState {
         if let Some(index) = self.lock_holders.iter().position(|other| *other == holder) {
             self.lock_holders.swap_remove(index);
         }
-        self.is_frozen = false;
+        (self.is_frozen, self.running_punch) = (false, None);
         self.retire_append_offsets();
     }
 
-    /// Records `fallocate` or `copy_file_range`, after which the kernel's size is at least `end`.
-    pub(super) fn record_allocation(&mut self, end: u64, start_version: Version, now: Instant) {
+    /// Precedes the reply to `fallocate` or `copy_file_range`, whose thread may raise the size to `end`.
+    pub(super) fn record_allocation(&mut self, end: u64, thread_id: u32) {
         self.is_probe_cached = true;
-        self.record_extension(end, start_version, None, now);
-    }
-
-    /// Records a reply that may raise the size to any value.
-    pub(super) fn record_unknown_size(&mut self, now: Instant) {
-        self.is_inflated = false;
-        self.record_reply(ReplyKind::Extension, None, now);
-        self.record_excess();
-    }
-
-    fn record_extension(&mut self, end: u64, start_version: Version, caller: Option<Writer>, now: Instant) {
-        if let Some(update) = &mut self.update {
-            update.local_end = update.local_end.max(end);
-        }
-        // A late reply also undoes a refresh. Beside pages, that size would show the zeros after a truncate.
-        if end <= self.size.min && (end == 0 || !self.has_pages()) {
-            return;
-        }
-        self.size = Bounds { min: self.size.min.max(end), max: self.size.max.max(end) };
-        self.excess_count += 1;
-        if self.is_inflated {
-            return;
-        }
-        self.include_append_offsets(self.size);
-        if self.unapplied_reply.is_none() {
-            self.record_reply(ReplyKind::Extension, caller, now);
-        }
-        self.unapplied_reply.iter_mut().for_each(|reply| reply.end = reply.end.max(end));
-        // Another mount's truncate may have followed the change.
-        if start_version != self.requested_version {
-            self.request_update();
-        }
+        self.record_extension(end, thread_id);
     }
 }
 

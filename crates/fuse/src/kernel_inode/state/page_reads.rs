@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use super::{CacheState, LOCK_TIMEOUT, PARK_TIMEOUT, ReplyKind};
+use super::{CacheState, LOCK_TIMEOUT, PARK_TIMEOUT};
 
 /// Why a parked read continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -86,13 +86,7 @@ impl CacheState {
         (!self.may_be_too_large()).then_some(self.size.max)
     }
 
-    /// Returns the size that the kernel may yet get from an extension, although a refresh has not waited for it.
-    pub(crate) fn get_overtaken_extension_end(&self) -> u64 {
-        self.unapplied_reply.filter(|reply| reply.is_overtaken).map_or(0, |reply| reply.end)
-    }
-
-    /// Precedes the record of a reply that raises the size to `end`, and returns the range to drop after it. If another
-    /// mount's truncate has overtaken the change, the zeros in the last page would become content.
+    /// Returns the range to drop before the size rises to `end`, because the zeros in the last page would become content.
     pub(crate) fn find_exposed_range(&self, end: u64) -> Option<Range<u64>> {
         (self.has_pages() && self.size.min < end).then_some(self.size.min..end)
     }
@@ -106,12 +100,11 @@ impl CacheState {
     pub(crate) fn stays_within_file(&self, cached_size: u64, file_size: u64) -> bool {
         !self.is_inflated
             && cached_size <= file_size
-            && match self.unapplied_reply.map(|reply| reply.kind) {
-                // No update waits for an earlier worker's reply either. Its caller may be waiting for this page.
-                None | Some(ReplyKind::Seek | ReplyKind::Unknown) => true,
-                Some(ReplyKind::Forced { size, .. }) => size <= file_size,
-                Some(ReplyKind::Extension) => !self.is_size_unknown,
-            }
+            && self
+                .unapplied_reply
+                .and_then(|reply| reply.find_pending_size())
+                .is_none_or(|size| size <= file_size)
+            && self.get_unapplied_end().max(self.get_raised_size()) <= file_size
     }
 
     /// Returns `None` if a read that has first parked at `park_time` must continue to wait.
@@ -128,17 +121,6 @@ impl CacheState {
             .then_some(Release::BlockedCaller)
     }
 
-    /// Precedes [`Self::record_forced_reply`].
-    pub(crate) fn record_size_before_forced_reply(&mut self, cached_size: Option<u64>) {
-        self.size_before_forced_reply = cached_size;
-    }
-
-    /// Returns the kernel's old size, if a forced reply raises it and its call may not have returned.
-    pub(crate) fn find_forced_growth_offset(&self) -> Option<u64> {
-        let ReplyKind::Forced { size, .. } = self.unapplied_reply?.kind else { return None };
-        self.size_before_forced_reply.or(self.get_min_size()).filter(|old_size| *old_size < size)
-    }
-
     /// Makes the mount take the inode lock, which proves that the calls with a reply have returned.
     pub(crate) fn request_inode_lock(&mut self) {
         self.needs_lock = true;
@@ -146,7 +128,7 @@ impl CacheState {
 
     /// Returns whether the kernel has `size` already, so that a reply with it touches no page.
     pub(crate) fn has_applied_size(&self, size: u64) -> bool {
-        self.has_size(size) && self.unapplied_reply.is_none()
+        self.has_size(size) && !self.may_get_forced_size() && self.get_overtaken_extension_end() == 0
     }
 
     /// Returns since when the kernel has refused a lower size, if a size change that has its reply may be the cause.

@@ -9,8 +9,16 @@ use super::{Bounds, CacheState, INFLATED_SIZE};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct SizeChecks {
     min_size: u64,
-    /// The ID of each running [`SizeCheck`], and the lowest size that has left the mount since it began.
-    limits: Vec<(usize, u64)>,
+    running_checks: Vec<RunningCheck>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct RunningCheck {
+    id: usize,
+    /// It is 0 for a measurement.
+    raised_size: u64,
+    /// The lowest size that has left the mount since it began.
+    limit: u64,
 }
 
 /// A measurement or a raise of the kernel's size. It displaces all replies from before its start.
@@ -23,12 +31,9 @@ pub(crate) struct SizeCheck {
 impl CacheState {
     /// Must precede each reply that can lower the kernel's size to `size`.
     pub(super) fn record_sent_size(&mut self, size: u64) {
-        let SizeChecks { min_size, limits } = &mut self.size_checks;
-        limits
-            .iter_mut()
-            .map(|(_, limit)| limit)
-            .chain([min_size])
-            .for_each(|limit| *limit = size.min(*limit));
+        let SizeChecks { min_size, running_checks } = &mut self.size_checks;
+        *min_size = size.min(*min_size);
+        running_checks.iter_mut().for_each(|check| check.limit = check.limit.min(size));
     }
 
     /// Returns whether a measurement rules out that an append has `offset`.
@@ -36,17 +41,35 @@ impl CacheState {
         offset < self.size_checks.min_size
     }
 
-    pub(crate) fn begin_size_check(&mut self) -> SizeCheck {
-        let limits = &mut self.size_checks.limits;
-        let id = limits.last().map_or(0, |(id, _)| id + 1);
-        limits.push((id, u64::MAX));
+    pub(crate) fn begin_measurement(&mut self) -> SizeCheck {
+        self.begin_size_check(0)
+    }
+
+    pub(super) fn begin_size_check(&mut self, raised_size: u64) -> SizeCheck {
+        let checks = &mut self.size_checks.running_checks;
+        let id = checks.last().map_or(0, |check| check.id + 1);
+        checks.push(RunningCheck { id, raised_size, limit: u64::MAX });
         SizeCheck { id, append_offsets: self.append_offsets.sizes }
+    }
+
+    pub(super) fn get_size_limit(&self, check: SizeCheck) -> u64 {
+        self.size_checks
+            .running_checks
+            .iter()
+            .find(|other| other.id == check.id)
+            .map_or(0, |check| check.limit)
+    }
+
+    /// Returns the highest size of a running early raise, or 0.
+    pub(super) fn get_raised_size(&self) -> u64 {
+        self.size_checks.running_checks.iter().map(|check| check.raised_size).max().unwrap_or(0)
     }
 
     /// Returns the size that the kernel has at least, if it had `size` during `check`.
     pub(super) fn end_size_check(&mut self, check: SizeCheck, size: u64) -> u64 {
-        let limit = self.size_checks.limits.extract_if(.., |(id, _)| *id == check.id).next();
-        limit.map_or(0, |(_, limit)| limit.min(size))
+        let limit = self.get_size_limit(check);
+        self.size_checks.running_checks.retain(|other| other.id != check.id);
+        limit.min(size)
     }
 
     /// Ends `check` with the result of `statx`. Returns false if that contradicts the state, which is then repaired.
@@ -62,8 +85,7 @@ impl CacheState {
             || check.append_offsets.is_some_and(|sizes| sizes.contains(size));
         if !is_expected {
             self.include_append_offsets(Bounds::new(size));
-            self.is_inflated = false;
-            self.record_excess();
+            self.record_unknown_size();
         }
         is_expected
     }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::{Bounds, CacheState, LOCK_TIMEOUT, LockHolder, PARK_TIMEOUT, Permissions, ReplyKind, Version};
+use super::{Bounds, CacheState, LOCK_TIMEOUT, LockHolder, PARK_TIMEOUT, Permissions, Version};
 
 /// The end of the wait in the queue changes the state, so this is only an upper bound.
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_secs(60);
@@ -22,6 +22,8 @@ pub(crate) enum Step {
     Refresh,
     /// Raise the size to [`super::INFLATED_SIZE`], and return the lease.
     Inflate,
+    /// Pass the marker in the kernel's attributes to [`CacheState::record_marker`].
+    Confirm,
     /// Wait for a change of the state, or for this time.
     Wait(Instant),
 }
@@ -48,10 +50,14 @@ pub(super) struct Update {
     version: Version,
     phase: Phase,
     old_max_size: u64,
+    /// The result of its query, and when its wait for a higher extension ends.
+    query: Option<(u64, Instant)>,
     /// The end of this mount's writes that have completed since the query began.
     pub(super) local_end: u64,
     /// An overtaken reply or step may have changed the kernel's size after the running calls of the refresh have read it.
     pub(super) has_stale_calls: bool,
+    /// The refresh has started a call.
+    pub(super) has_calls: bool,
 }
 
 impl CacheState {
@@ -85,7 +91,7 @@ impl CacheState {
 
     /// Returns the kernel's size and its version, if that size is known and no step is changing it.
     pub(crate) fn find_stable_size(&self) -> Option<(u64, Version)> {
-        let is_stable = self.find_raise().is_none() && !self.is_refreshing();
+        let is_stable = self.find_raise().is_none() && !self.is_refreshing() && self.get_raised_size() == 0;
         let is_known = self.has_size(self.size.min) || !self.has_steps() && !self.may_be_inflated();
         (is_stable && is_known).then_some((self.size.min, self.applied_version))
     }
@@ -132,14 +138,6 @@ impl CacheState {
         self.acknowledged_version = self.acknowledged_version.max(version);
     }
 
-    /// Returns a wait if an update now could be undone by a reply that `is_conflict` selects.
-    fn wait_for_reply(&mut self, now: Instant, is_conflict: fn(ReplyKind) -> bool) -> Option<Step> {
-        let reply = self.unapplied_reply.as_mut().filter(|reply| is_conflict(reply.kind))?;
-        self.needs_lock = true;
-        reply.is_overtaken |= now >= reply.deadline;
-        (!reply.is_overtaken).then_some(Step::Wait(reply.deadline))
-    }
-
     /// Returns the next step, once the previous one has ended.
     pub(crate) fn begin_step(&mut self, now: Instant) -> Option<Step> {
         self.probes = self.probes.filter(|(_, expiry)| *expiry > now);
@@ -154,15 +152,17 @@ impl CacheState {
         if self.is_frozen {
             return Some(idle_wait);
         }
-        if let Some(deadline) = self.inflation_deadline.filter(|deadline| now < *deadline) {
-            return Some(Step::Wait(deadline));
+        let awaits_creation =
+            self.wants_inflation() || self.creation.is_some_and(|creation| creation.is_overtaken);
+        if let Some(step) = self.wait_for_creation(now).filter(|_| awaits_creation) {
+            return Some(step);
         }
         if self.wants_inflation() {
             if self.is_inflated {
                 self.complete_version(self.requested_version);
                 return self.users.lease_backoff_deadline.map(Step::Wait);
             }
-            if self.unapplied_reply.is_some_and(|reply| reply.kind != ReplyKind::Extension) {
+            if self.has_size_user_reply() {
                 self.needs_lock = true;
             } else if self.is_probe_cached {
                 self.needs_refresh = true;
@@ -186,7 +186,7 @@ impl CacheState {
         if self.is_applied(self.requested_version) || is_deferred {
             return Some(idle_wait);
         }
-        self.wait_for_reply(now, |kind| matches!(kind, ReplyKind::Forced { .. })).or_else(|| {
+        self.wait_for_forced_size(now).or_else(|| {
             self.update = Some(self.create_update());
             Some(Step::Query)
         })
@@ -194,13 +194,24 @@ impl CacheState {
 
     fn create_update(&self) -> Update {
         let (version, old_max_size) = (self.requested_version, self.size.max);
-        Update { version, phase: Phase::Querying, old_max_size, local_end: 0, has_stale_calls: false }
+        Update {
+            version,
+            phase: Phase::Querying,
+            old_max_size,
+            query: None,
+            local_end: 0,
+            has_stale_calls: false,
+            has_calls: false,
+        }
     }
 
     /// Returns `None` if the update has ended.
     fn continue_update(&mut self, update: Update, now: Instant) -> Option<Step> {
         match update.phase {
             Phase::Querying => return Some(Step::Query),
+            Phase::Raising { .. } | Phase::Refreshing if self.creation.is_some() => {
+                return self.wait_for_creation(now);
+            }
             Phase::Raising { deadline, .. } if now < deadline && self.may_raise_during_append() => {
                 self.needs_lock = true;
                 return Some(Step::Wait(deadline));
@@ -227,7 +238,10 @@ impl CacheState {
                 self.needs_lock = true;
             }
             Phase::Refreshing => {
-                return self.wait_for_reply(now, |kind| kind != ReplyKind::Seek).or(Some(Step::Refresh));
+                let wait_for_extension = |(size, deadline): (u64, _)| {
+                    self.wait_for_extension(size.max(update.local_end), deadline, now)
+                };
+                return update.query.and_then(wait_for_extension).or(Some(Step::Refresh));
             }
             Phase::RetiringOffsets { deadline } => {
                 if !self.has_descriptors()
@@ -291,9 +305,11 @@ impl CacheState {
         if self.has_update() {
             self.record_query_duration(now);
         }
+        let cannot_raise = self.is_size_unknown || self.may_truncate_pages() && size > self.size.min;
         let Some(update) = &mut self.update else { return };
         let needs_refresh = self.needs_refresh || size < update.old_max_size;
-        update.phase = if self.is_size_unknown || needs_refresh && size <= self.size.min {
+        update.query = Some((size, now + LOCK_TIMEOUT));
+        update.phase = if cannot_raise || needs_refresh && size <= self.size.min {
             Phase::Refreshing
         } else if size <= self.size.min {
             Phase::RetiringOffsets { deadline: now + LOCK_TIMEOUT }
@@ -318,9 +334,7 @@ impl CacheState {
     /// Records that a step may have given the kernel `size` after a forced reply or a later update.
     pub(crate) fn record_overtaken_step(&mut self, size: u64) {
         self.record_overtaken_size(size);
-        if let Some(reply) = &mut self.unapplied_reply {
-            reply.is_overtaken = true;
-        }
+        self.mark_overtaken_reply();
         self.request_update();
     }
 
@@ -332,7 +346,10 @@ impl CacheState {
 
     /// Precedes each call of a refresh. Returns whether the results of the earlier ones must be discarded.
     pub(crate) fn take_stale_calls(&mut self) -> bool {
-        self.update.as_mut().is_some_and(|update| std::mem::take(&mut update.has_stale_calls))
+        self.update.as_mut().is_some_and(|update| {
+            update.has_calls = true;
+            std::mem::take(&mut update.has_stale_calls)
+        })
     }
 
     /// Returns the size for the reply of a refresh that has queried `size`, or `None` if the refresh is obsolete.
@@ -340,7 +357,6 @@ impl CacheState {
         let update =
             self.update.filter(|update| update.phase == Phase::Refreshing && !self.has_size_change())?;
         let size = size.max(update.local_end);
-        self.record_shrink();
         self.include_append_offsets(Bounds::new(size));
         Some(size)
     }
@@ -362,18 +378,19 @@ impl CacheState {
             self.answered_size_change.iter_mut().for_each(|change| change.record_refusal(now));
             return false;
         }
-        (self.size, self.permissions) = (Bounds::new(max_size), Some(permissions));
+        self.size = Bounds { min: cached_size, max: max_size.max(self.get_raised_size()) };
+        self.permissions = Some(permissions);
+        self.mark_overtaken_extension(self.size.max);
+        if self.size.max > size {
+            // Only a query tells whether this mount's write or a truncate took effect last.
+            self.repair_version = self.request_update();
+        }
         (self.is_size_unknown, self.needs_refresh, self.is_probe_cached) = (false, false, false);
         self.deferred_version = Version::default();
         if let Some(update) = &mut self.update {
             update.phase = Phase::RetiringOffsets { deadline: now + LOCK_TIMEOUT };
         }
         true
-    }
-
-    /// Records that the mount cannot call itself, and so could not restore the true size.
-    pub(crate) fn disable_inflation(&mut self) {
-        self.can_inflate = false;
     }
 
     pub(crate) fn record_inflation(&mut self, has_succeeded: bool) {

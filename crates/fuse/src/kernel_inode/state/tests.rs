@@ -5,6 +5,9 @@ use super::*;
 
 const PERMISSIONS: Permissions = Permissions { mode: 0o644, uid: 1, gid: 1, link_count: 1 };
 const WRITER: Writer = Writer::Thread(1);
+const CALL: Call = Call { request_id: 10, thread_id: 1 };
+/// The request ID of a write that follows [`CALL`].
+const WRITE_ID: u64 = 12;
 
 /// Runs the steps against a kernel that applies them all.
 struct Driver {
@@ -50,7 +53,7 @@ impl Driver {
                     assert!(self.state.record_refresh((size, PERMISSIONS), (size, true), self.now))
                 }
                 Step::Inflate => self.state.record_inflation(true),
-                Step::Wait(_) => break,
+                Step::Confirm | Step::Wait(_) => break,
             }
             steps.push(step);
         }
@@ -65,7 +68,7 @@ impl Driver {
     /// Returns the steps that run while the mount holds the inode lock, which the state must have asked for.
     fn pass_inode_lock(&mut self) -> Vec<Step> {
         assert!(self.state.take_lock_request());
-        self.state.add_lock_holder(LockHolder::Other);
+        self.state.add_lock_holder(LockHolder::Other, CALL.request_id);
         let steps = self.run_steps();
         self.state.remove_lock_holder(LockHolder::Other, self.now);
         steps
@@ -83,12 +86,24 @@ impl Driver {
     fn reply_to_truncate(&mut self, size: u64) {
         self.file_size = size;
         self.state.freeze();
-        self.state.record_forced_reply((size, PERMISSIONS), self.state.get_version(), Some(WRITER), self.now);
+        self.state.record_forced_reply((size, PERMISSIONS), self.state.get_version(), CALL, self.now);
         self.state.remove_lock_holder(LockHolder::Truncate, self.now);
     }
 
+    /// Returns once the write has its reply, which its thread has not applied.
+    fn reply_to_write(&mut self, range: Range<u64>) {
+        let (id, _) = self.state.begin_write(WRITER, WRITE_ID, range.clone());
+        self.state.record_positional_write(id);
+        self.file_size = self.file_size.max(range.end);
+        if let Some(raise) = self.state.prepare_write_reply(id, range.end) {
+            self.state.end_early_raise(raise, true);
+        }
+        self.state.record_stored_write(id, range.end);
+        self.state.end_write(id, false);
+    }
+
     fn find_position(&mut self, offset: u64) -> WritePosition {
-        self.state.begin_write(WRITER, offset..offset + 1).1
+        self.state.begin_write(WRITER, WRITE_ID, offset..offset + 1).1
     }
 }
 
@@ -133,46 +148,109 @@ fn previous_size_is_an_append_offset_until_the_inode_lock_is_passed() {
 }
 
 #[test]
-fn update_waits_for_a_forced_reply_and_is_repeated_if_it_could_not() {
-    for is_late in [false, true] {
+fn update_waits_for_a_forced_reply_for_any_time() {
+    let mut driver = Driver::open(HandleUse::Read, 4);
+    driver.state.add_lock_holder(LockHolder::Truncate, CALL.request_id);
+    driver.reply_to_truncate(0);
+    let version = driver.change_remotely(8);
+    driver.now += 100 * LOCK_TIMEOUT;
+    assert_eq!(driver.state.begin_step(driver.now), Some(Step::Confirm));
+    driver.state.record_marker(Some(CALL.get_marker() + 1));
+    assert!(driver.run_steps().is_empty() && !driver.state.can_acknowledge(version));
+    assert_eq!(driver.pass_inode_lock(), [Step::Query, Step::Raise { old_size: 0, size: 8 }]);
+}
+
+#[test]
+fn marker_permits_a_raise_only_if_the_truncate_has_kept_the_size() {
+    for (size, step) in [(4, Step::Raise { old_size: 4, size: 8 }), (2, Step::Refresh)] {
         let mut driver = Driver::open(HandleUse::Read, 4);
-        driver.state.add_lock_holder(LockHolder::Truncate);
-        driver.reply_to_truncate(0);
-        let version = driver.change_remotely(8);
-        assert_eq!(driver.run_steps(), []);
-        if is_late {
-            driver.now += LOCK_TIMEOUT;
-            driver.run_steps();
-            assert!(driver.state.is_acknowledged(version));
-        }
-        assert_eq!(driver.pass_inode_lock()[..2], [Step::Query, Step::Raise { old_size: 0, size: 8 }]);
+        driver.state.add_lock_holder(LockHolder::Truncate, CALL.request_id);
+        driver.reply_to_truncate(size);
+        driver.change_remotely(8);
+        driver.state.record_marker(Some(CALL.get_marker()));
+        assert_eq!(driver.run_steps(), [Step::Query, step]);
     }
 }
 
 #[test]
-fn extending_truncate_keeps_its_old_size_until_it_has_returned() {
-    let mut driver = Driver::open(HandleUse::Read, 4);
-    driver.state.add_lock_holder(LockHolder::Truncate);
-    driver.state.record_size_before_forced_reply(Some(4));
-    driver.reply_to_truncate(8);
-    driver.change_remotely(8);
+fn only_a_write_with_a_later_request_shows_that_a_truncate_has_returned() {
+    for (request_id, has_returned) in [(CALL.request_id - 2, false), (WRITE_ID, true)] {
+        let mut driver = Driver::open(HandleUse::Write, 4);
+        driver.state.add_lock_holder(LockHolder::Truncate, CALL.request_id);
+        driver.reply_to_truncate(0);
+        driver.state.begin_write(Writer::Thread(2), request_id, 2..8);
+        assert_eq!(driver.state.has_forced_reply(), !has_returned);
+    }
+}
+
+#[test]
+fn forced_reply_of_a_closed_file_delays_its_open_also_in_the_next_worker() {
+    let (mut state, now) = (CacheState::new(Some(Bounds::new(4)), Some(PERMISSIONS)), Instant::now());
+    state.record_forced_reply((4, PERMISSIONS), state.get_version(), CALL, now);
+    let mut next_state = CacheState::new(None, None);
+    next_state.restore_reply(state.get_reply_record(FileId(2)).unwrap(), now);
+    for mut state in [state, next_state] {
+        state.record_request(CALL.thread_id + 1);
+        assert!(state.delays_first_handle());
+        state.record_request(CALL.thread_id);
+        assert!(!state.delays_first_handle() && state.get_reply_record(FileId(2)).is_none());
+    }
+}
+
+#[test]
+fn size_rises_only_with_a_completed_raise() {
+    for has_succeeded in [false, true] {
+        let mut driver = Driver::open(HandleUse::Write, 4);
+        let (id, _) = driver.state.begin_write(WRITER, WRITE_ID, 4..8);
+        let raise = driver.state.prepare_write_reply(id, 8).unwrap();
+        assert_eq!(driver.state.get_size(), Some(Bounds { min: 4, max: 8 }));
+        driver.state.end_early_raise(raise, has_succeeded);
+        driver.state.record_stored_write(id, 8);
+        assert_eq!([driver.state.has_size(8), !driver.state.has_steps()], [has_succeeded; 2]);
+    }
+}
+
+#[test]
+fn truncate_is_acknowledged_after_an_overtaken_write_has_returned_unless_another_is_running() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    driver.state.add_mappable_handle();
+    driver.reply_to_write(4..8);
+    let version = driver.change_remotely(2);
+    assert_eq!(driver.run_steps(), [Step::Query]);
     driver.now += LOCK_TIMEOUT;
-    assert_eq!(driver.run_steps(), [Step::Query, Step::Raise { old_size: 4, size: 8 }]);
-    assert_eq!(driver.state.find_forced_growth_offset(), Some(4));
-    driver.pass_inode_lock();
-    assert_eq!(driver.state.find_forced_growth_offset(), None);
+    assert_eq!(driver.run_steps(), [Step::Refresh]);
+    assert!(!driver.state.can_acknowledge(version));
+    let mut busy_state = driver.state.clone();
+    busy_state.begin_write(Writer::Thread(2), WRITE_ID, 0..1);
+    assert!(busy_state.can_acknowledge(version));
+    assert_eq!(driver.pass_inode_lock(), [Step::Query, Step::Refresh]);
+    assert!(driver.state.can_acknowledge(version));
+}
+
+#[test]
+fn punch_delays_the_recalls_of_its_range_and_drops_the_pages_that_were_filled() {
+    let Driver { mut state, now, .. } = Driver::open(HandleUse::Write, 8);
+    state.record_pages();
+    state.add_lock_holder(LockHolder::Allocation, CALL.request_id);
+    state.begin_punch(2..4);
+    state.record_punch_reply(CALL, now);
+    state.remove_lock_holder(LockHolder::Allocation, now);
+    assert_eq!([3..5, 4..5].map(|range| state.has_answered_punch_in(&[range])), [true, false]);
+    assert_eq!(state.prepare_fill(0..8).zeroed_range, Some(2..4));
+    state.record_request(CALL.thread_id);
+    assert_eq!((state.take_stale_ranges().pop(), state.prepare_fill(0..8).zeroed_range), (Some(2..4), None));
 }
 
 #[test]
 fn concurrent_truncates_delay_stat_and_not_each_other() {
     let mut driver = Driver::open(HandleUse::Write, 4);
-    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.state.add_lock_holder(LockHolder::Truncate, CALL.request_id);
     let version = driver.change_remotely(2);
     assert_eq!(driver.run_steps(), [Step::Query]);
     assert!(driver.state.is_acknowledged(version) && driver.state.has_deferred_size());
     driver.reply_to_truncate(1);
     assert!(!driver.state.is_applied(version));
-    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.state.add_lock_holder(LockHolder::Truncate, CALL.request_id);
     assert!(driver.state.is_applied(version) && driver.state.has_size(1));
 }
 
@@ -180,11 +258,11 @@ fn concurrent_truncates_delay_stat_and_not_each_other() {
 fn write_that_overlaps_a_remote_truncate_is_followed_by_an_update() {
     let mut driver = Driver::open(HandleUse::Write, 4);
     driver.state.add_handle(HandleUse::Append, WRITER);
-    let (id, _) = driver.state.begin_write(WRITER, 10..20);
+    let (id, _) = driver.state.begin_write(WRITER, WRITE_ID, 10..20);
     driver.state.record_positional_write(id);
     driver.change_remotely(4);
     driver.run_steps();
-    driver.state.record_stored_write(id, 20, driver.now);
+    driver.state.record_stored_write(id, 20);
     driver.state.end_write(id, false);
     assert_eq!(driver.run_steps(), [Step::Query]);
     assert_eq!(driver.pass_inode_lock(), [Step::Refresh]);
@@ -195,7 +273,7 @@ fn write_that_overlaps_a_remote_truncate_is_followed_by_an_update() {
 fn recall_during_a_positional_write_inflates() {
     for (is_positional, expected) in [(true, Step::Inflate), (false, Step::Query)] {
         let mut driver = Driver::open(HandleUse::Write, 4);
-        let (id, _) = driver.state.begin_write(WRITER, 4..8);
+        let (id, _) = driver.state.begin_write(WRITER, WRITE_ID, 4..8);
         if is_positional {
             driver.state.record_positional_write(id);
         }
@@ -211,7 +289,7 @@ fn lost_lease_inflates_the_size_for_readers_until_the_next_update() {
     assert!(driver.state.begin_unleased_period(false, driver.now));
     assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
     driver.state.add_handle(HandleUse::Append, WRITER);
-    driver.state.add_lock_holder(LockHolder::Other);
+    driver.state.add_lock_holder(LockHolder::Other, CALL.request_id);
     assert!(driver.state.begin_unleased_period(false, driver.now));
 }
 
@@ -220,7 +298,7 @@ fn every_user_of_the_size_ends_an_inflation() {
     let events: [fn(&mut CacheState); 4] = [
         |state| state.add_handle(HandleUse::Append, WRITER),
         |state| state.begin_page_read(Instant::now()),
-        |state| state.add_lock_holder(LockHolder::SizeUser),
+        |state| state.add_lock_holder(LockHolder::SizeUser, CALL.request_id),
         |state| state.begin_probe(),
     ];
     for event in events {
@@ -235,9 +313,9 @@ fn every_user_of_the_size_ends_an_inflation() {
 #[test]
 fn inflation_resumes_only_after_a_seek_has_returned() {
     let mut driver = Driver::open_inflated();
-    driver.state.add_lock_holder(LockHolder::SizeUser);
+    driver.state.add_lock_holder(LockHolder::SizeUser, CALL.request_id);
     driver.run_steps();
-    driver.state.record_seek_reply(WRITER, driver.now);
+    driver.state.record_reply(ReplyKind::Seek, CALL, driver.now);
     driver.state.remove_lock_holder(LockHolder::SizeUser, driver.now);
     driver.now += 10 * LOCK_TIMEOUT;
     assert_eq!(driver.run_steps(), []);
@@ -294,7 +372,7 @@ fn size_rises_under_the_inode_lock_or_makes_the_old_one_ambiguous() {
 fn overwrite_retires_no_append_offset_because_it_may_be_asynchronous() {
     let mut driver = Driver::open(HandleUse::Write, 4);
     driver.raise_without_lock(8);
-    let (id, _) = driver.state.begin_write(WRITER, 0..1);
+    let (id, _) = driver.state.begin_write(WRITER, WRITE_ID, 0..1);
     driver.state.end_write(id, false);
     assert_eq!(driver.find_position(4), WritePosition::AtEnd);
 }
@@ -303,10 +381,10 @@ fn overwrite_retires_no_append_offset_because_it_may_be_asynchronous() {
 fn append_that_waits_for_an_update_replaces_the_inode_lock() {
     for is_partial in [false, true] {
         let mut driver = Driver::open(HandleUse::Append, 4);
-        let (id, _) = driver.state.begin_write(WRITER, 4..6);
+        let (id, _) = driver.state.begin_write(WRITER, WRITE_ID, 4..6);
         driver.state.record_append(id, is_partial);
         driver.file_size = 20;
-        let version = driver.state.record_stored_write(id, 20, driver.now).unwrap();
+        let version = driver.state.record_stored_write(id, 20).unwrap();
         driver.run_steps();
         assert!(driver.state.is_applied(version));
         driver.state.end_write(id, false);
@@ -320,7 +398,7 @@ fn lost_lease_inflates_no_size_while_a_truncate_may_wait_for_a_page_read() {
     let mut driver = Driver::open(HandleUse::Write, 4);
     let start_time = driver.now;
     driver.state.begin_page_read(start_time);
-    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.state.add_lock_holder(LockHolder::Truncate, CALL.request_id);
     driver.reply_to_truncate(2);
     driver.now += PROBE_TIMEOUT;
     assert!(!driver.state.begin_unleased_period(true, driver.now));
@@ -332,7 +410,7 @@ fn lost_lease_inflates_no_size_while_a_truncate_may_wait_for_a_page_read() {
 #[test]
 fn page_read_ignores_a_deferred_size_that_is_within_the_file() {
     let mut driver = Driver::open(HandleUse::Write, 4);
-    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.state.add_lock_holder(LockHolder::Truncate, CALL.request_id);
     driver.change_remotely(2);
     driver.run_steps();
     assert!(driver.state.may_be_too_large() && driver.state.find_blocking_size_change().is_none());
@@ -347,11 +425,12 @@ fn page_read_ignores_a_deferred_size_that_is_within_the_file() {
 fn open_beside_many_remote_writers_takes_no_lease_and_inflates_after_its_creation() {
     let state = CacheState::new(Some(Bounds::new(0)), Some(PERMISSIONS));
     let mut driver = Driver::new(state, 0);
-    driver.state.record_creation(0);
+    driver.state.record_creation(0, false, CALL, driver.now);
     driver.state.add_handle(HandleUse::Write, WRITER);
-    driver.state.record_remote_writers(driver.now);
+    driver.state.record_remote_writers();
+    driver.now += 100 * LOCK_TIMEOUT;
     assert_eq!(driver.run_steps(), []);
-    driver.state.record_applied_creation();
+    driver.state.record_request(CALL.thread_id);
     assert_eq!(driver.run_steps(), [Step::Inflate]);
     assert!(driver.state.is_applied(driver.state.get_version()));
 }
@@ -360,7 +439,7 @@ fn open_beside_many_remote_writers_takes_no_lease_and_inflates_after_its_creatio
 fn forced_reply_does_not_replace_the_query_that_restores_a_lost_lease() {
     let mut driver = Driver::open(HandleUse::Append, 4);
     let version = driver.state.record_recall(true);
-    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.state.add_lock_holder(LockHolder::Truncate, CALL.request_id);
     driver.reply_to_truncate(2);
     driver.state.record_request(1);
     assert!(!driver.state.is_applied(version));
@@ -409,7 +488,7 @@ fn an_evicted_lease_is_returned_unless_an_append_needs_it() {
 #[test]
 fn earlier_forced_reply_does_not_hide_the_inflation_of_a_lost_lease() {
     let mut driver = Driver::open(HandleUse::Write, 4);
-    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.state.add_lock_holder(LockHolder::Truncate, CALL.request_id);
     driver.reply_to_truncate(2);
     assert!(driver.state.begin_unleased_period(true, driver.now));
     driver.state.record_request(1);
@@ -422,37 +501,39 @@ fn extension_that_a_refresh_has_overtaken_still_bounds_the_size() {
     let mut driver = Driver::open(HandleUse::Append, 4);
     driver.state.record_pages();
     assert_eq!(driver.state.find_exposed_range(8), Some(4..8));
-    driver.state.record_allocation(8, driver.state.get_version(), driver.now);
+    driver.state.record_allocation(8, CALL.thread_id);
     driver.change_remotely(2);
     driver.run_steps();
     driver.now += LOCK_TIMEOUT;
     assert_eq!(driver.run_steps(), [Step::Refresh]);
     assert_eq!((driver.state.get_max_size(), driver.state.get_overtaken_extension_end()), (Some(2), 8));
-    driver.state.add_lock_holder(LockHolder::Other);
+    driver.state.add_lock_holder(LockHolder::Other, CALL.request_id);
     assert_eq!((driver.state.get_max_size(), driver.state.get_overtaken_extension_end()), (Some(8), 0));
 }
 
 #[test]
 fn truncate_keeps_the_end_of_a_later_write_of_another_thread() {
     let mut driver = Driver::open(HandleUse::Write, 6);
-    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.state.add_lock_holder(LockHolder::Truncate, CALL.request_id);
     driver.reply_to_truncate(0);
-    let (id, _) = driver.state.begin_write(Writer::Thread(2), 0..1);
-    driver.state.record_stored_write(id, 1, driver.now);
+    let (id, _) = driver.state.begin_write(Writer::Thread(2), WRITE_ID, 0..1);
+    driver.state.record_stored_write(id, 1);
     driver.state.end_write(id, false);
-    driver.state.add_lock_holder(LockHolder::Other);
+    driver.state.add_lock_holder(LockHolder::Other, CALL.request_id);
     driver.state.remove_lock_holder(LockHolder::Other, driver.now);
     assert!(driver.find_position(1) == WritePosition::AtEnd);
 }
 
 #[test]
 fn refresh_discards_a_status_from_before_an_overtaken_extension() {
-    let apply_extensions: [fn(&mut CacheState); 2] =
-        [|state| state.add_lock_holder(LockHolder::Other), |state| state.record_overtaken_step(8)];
+    let apply_extensions: [fn(&mut CacheState); 2] = [
+        |state| state.add_lock_holder(LockHolder::Other, CALL.request_id),
+        |state| state.record_overtaken_step(8),
+    ];
     for apply_extension in apply_extensions {
         let mut driver = Driver::open(HandleUse::Append, 4);
         driver.state.record_pages();
-        driver.state.record_allocation(8, driver.state.get_version(), driver.now);
+        driver.state.record_allocation(8, CALL.thread_id);
         driver.change_remotely(2);
         driver.run_steps();
         driver.now += LOCK_TIMEOUT;
@@ -482,9 +563,9 @@ fn page_read_waits_for_the_raise_after_a_lost_lease() {
 #[test]
 fn measurement_reveals_an_append_at_a_size_that_the_state_has_missed() {
     let mut driver = Driver::open(HandleUse::Write, 8);
-    let (id, position) = driver.state.begin_write(WRITER, 4..6);
+    let (id, position) = driver.state.begin_write(WRITER, WRITE_ID, 4..6);
     assert!(position == WritePosition::Inside && !driver.state.is_below_measured_size(4));
-    let check = driver.state.begin_size_check();
+    let check = driver.state.begin_measurement();
     assert!(!driver.state.record_measurement(check, Some(4)));
     assert_eq!(driver.state.review_write_position(id, 4).0, WritePosition::AtEnd);
     assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
@@ -494,14 +575,14 @@ fn measurement_reveals_an_append_at_a_size_that_the_state_has_missed() {
 fn measured_size_falls_to_each_size_that_leaves_the_mount() {
     let replies: [fn(&mut CacheState); 3] = [
         |state| state.record_end_of_file(4),
-        |state| state.record_creation(4),
-        |state| state.record_forced_reply((4, PERMISSIONS), state.get_version(), None, Instant::now()),
+        |state| _ = state.record_creation(4, true, CALL, Instant::now()),
+        |state| state.record_forced_reply((4, PERMISSIONS), state.get_version(), CALL, Instant::now()),
     ];
     for (send_reply, is_during_measurement) in
         replies.into_iter().flat_map(|reply| [(reply, false), (reply, true)])
     {
         let state = &mut Driver::open(HandleUse::Write, 8).state;
-        let check = state.begin_size_check();
+        let check = state.begin_measurement();
         if is_during_measurement {
             send_reply(state);
         }

@@ -1,9 +1,9 @@
 //! Classifies direct writes, and records the sizes that their replies give the kernel.
 
 use std::ops::Range;
-use std::time::Instant;
 
-use super::{CacheState, INFLATED_SIZE, LockHolder, ReplyKind, Version, Writer};
+use super::opens::Creation;
+use super::{CacheState, EarlyRaise, INFLATED_SIZE, LockHolder, Version, Writer};
 use crate::inspection::REQUEST_PAGE_COUNT;
 
 /// Where a direct write begins, relative to the sizes at which the kernel may have placed an append.
@@ -27,6 +27,8 @@ pub(super) struct Write {
     /// It belongs to an append whose other requests may not have arrived.
     is_partial: bool,
     pub(super) is_positional: bool,
+    /// Its reply waits only for its privileges or a limit.
+    pub(super) is_stored: bool,
     /// It is asynchronous, and overlaps a request whose forced reply may lack its extension.
     is_overtaken: bool,
     start_version: Version,
@@ -34,7 +36,12 @@ pub(super) struct Write {
 
 impl CacheState {
     /// Returns the write's ID and position.
-    pub(crate) fn begin_write(&mut self, writer: Writer, range: Range<u64>) -> (u64, WritePosition) {
+    pub(crate) fn begin_write(
+        &mut self,
+        writer: Writer,
+        request_id: u64,
+        range: Range<u64>,
+    ) -> (u64, WritePosition) {
         let max_size = self.append_offsets.sizes.map(|sizes| sizes.max);
         let position = match range.start {
             offset if (INFLATED_SIZE..INFLATED_SIZE + stripefs_layout::MAX_FILE_SIZE).contains(&offset) => {
@@ -46,15 +53,20 @@ impl CacheState {
             offset if max_size.is_some_and(|size| offset > size) => WritePosition::PastEnd,
             _ => WritePosition::Inside,
         };
-        let is_exclusive = !self.may_be_inflated() && max_size.is_some_and(|size| range.end > size);
-        // An asynchronous write outlives its shared lock, so it shows less than an exclusive one.
-        if is_exclusive
-            || self.unapplied_reply.is_some_and(|reply| {
-                reply.kind == ReplyKind::Extension
-                    || matches!(writer, Writer::Thread(_)) && reply.caller == Some(writer)
-            })
+        // An asynchronous write outlives its shared lock, and may have been within the size at its submission.
+        let (last_lock_id, last_size_user_id) = self.last_lock_ids;
+        let is_exclusive = request_id > last_lock_id
+            && !self.may_be_inflated()
+            && max_size.is_some_and(|size| range.end > size);
+        self.record_write_request(request_id);
+        if self
+            .creation
+            .is_some_and(|Creation { call, .. }| Writer::new(call.thread_id, call.request_id) == writer)
         {
-            self.record_applied_reply();
+            self.record_applied_creation();
+        }
+        if is_exclusive {
+            self.record_exclusive_write(range.start, writer.get_thread_id());
         }
         self.is_update_queued = false;
         self.write_count += 1;
@@ -66,7 +78,8 @@ impl CacheState {
             holds_lock: is_exclusive,
             is_partial: false,
             is_positional: false,
-            is_overtaken: false,
+            is_stored: false,
+            is_overtaken: request_id < last_size_user_id || self.has_forced_reply(),
             start_version,
         };
         self.writes.push((self.write_count, write));
@@ -92,22 +105,13 @@ impl CacheState {
         }
     }
 
-    /// Follows the commit of a write. Returns the size to raise the kernel's to, if the reply may not do that: the
-    /// write may be asynchronous, and the size may have been lowered since its submission.
-    pub(crate) fn prepare_write_reply(&mut self, id: u64) -> Option<u64> {
+    /// Follows the commit of a write whose data ends at `end` in the file. Returns the raise that must precede its reply.
+    pub(crate) fn prepare_write_reply(&mut self, id: u64, end: u64) -> Option<EarlyRaise> {
         let (_, write) = self.writes.iter().rev().find(|(other, _)| *other == id)?;
-        let end = write.range.end;
-        if write.is_overtaken || write.position == WritePosition::Inflated || self.is_inflated {
+        if write.is_overtaken || write.position == WritePosition::Inflated {
             return None;
         }
-        if let Some(update) = &mut self.update {
-            update.local_end = update.local_end.max(end);
-        }
-        let may_be_lower = end > self.size.min || self.update.is_some() || self.is_size_unknown;
-        (may_be_lower && end <= self.size_before_shrink).then(|| {
-            self.widen_size(end.max(self.size.min));
-            end
-        })
+        self.begin_early_raise(end.min(write.range.end), write.start_version)
     }
 
     /// Records that a write is no append.
@@ -122,6 +126,11 @@ impl CacheState {
     pub(crate) fn record_append(&mut self, id: u64, is_partial: bool) {
         if let Some((_, write)) = self.writes.iter_mut().rev().find(|(other, _)| *other == id) {
             (write.holds_lock, write.is_partial) = (true, is_partial);
+            let (offset, thread_id) = (write.range.start, write.writer.get_thread_id());
+            // The other requests of a partial append may have their replies already.
+            if !is_partial {
+                self.record_exclusive_write(offset, thread_id);
+            }
         }
     }
 
@@ -147,21 +156,22 @@ impl CacheState {
 
     /// `end` is where the data ends in the file. An append can end elsewhere than the kernel expects. Returns the
     /// version that the reply must wait for.
-    pub(crate) fn record_stored_write(&mut self, id: u64, end: u64, now: Instant) -> Option<Version> {
-        let write = self.writes.iter().find(|(other, _)| *other == id)?.1.clone();
+    pub(crate) fn record_stored_write(&mut self, id: u64, end: u64) -> Option<Version> {
+        let (_, write) = self.writes.iter_mut().find(|(other, _)| *other == id)?;
+        write.is_stored = true;
+        let write = write.clone();
         if write.position == WritePosition::Inflated {
             self.record_unannounced_append();
             self.set_append_continuation(Some(write.range.end));
-            // The reply raises the size past the inflated one, whatever the kernel has now.
-            self.record_unknown_size(now);
+            self.record_inflated_extension(write.writer.get_thread_id());
             return None;
         }
         if write.is_overtaken {
             // Only a query can tell whether the write or a truncate took effect last.
-            self.widen_size(write.range.end.max(self.size.min));
-            return Some(self.request_update());
+            self.record_overtaken_step(write.range.end.max(self.size.min));
+            return Some(self.requested_version);
         }
-        self.record_extension(write.range.end, write.start_version, Some(write.writer), now);
+        self.record_extension(write.range.end, write.writer.get_thread_id());
         if write.is_positional {
             return None;
         }

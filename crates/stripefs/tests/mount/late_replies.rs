@@ -1,0 +1,170 @@
+//! Calls whose thread applies its reply late or never, and replies that change no size.
+
+use std::fs::{File, Permissions};
+use std::io::{IoSlice, Write};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::{ReadWriteFlags, pwritev2};
+use rustix::process::{Resource, Rlimit, setrlimit};
+
+use crate::held_truncates::run_during_preempted_call;
+use crate::mappings::PAGE_SIZE;
+use crate::support::*;
+use crate::system_calls::*;
+use crate::threads::ChildProcess;
+
+fn append_with_flag(file: &File, data: &[u8]) {
+    assert_eq!(pwritev2(file, &[IoSlice::new(data)], 0, ReadWriteFlags::APPEND), Ok(data.len()));
+}
+
+/// The kernel raises no size if any request of an asynchronous call fails.
+#[test]
+fn append_after_a_failed_asynchronous_write_overwrites_nothing() {
+    let cluster = start_cluster(2);
+    let local = cluster.open_file(0, "file");
+    let direct = open_with_flags(&cluster.get_path(0, "file"), libc::O_WRONLY | libc::O_DIRECT);
+    let offset = stripefs_layout::MAX_FILE_SIZE - 24 * MIB as u64 - MIB as u64 / 2;
+    assert_eq!(get_errno(write_asynchronously(&direct, offset, Some(&vec![1; 32 * MIB]))), libc::EFBIG);
+    let remote = cluster.open_file(1, "file");
+    remote.write_all_at(b"remote", 0).unwrap();
+    assert_eq!(read_with_sendfile(&local, 0, 6), b"remote");
+    append_with_flag(&local, b"local");
+    assert_eq!(read_with_sendfile(&remote, 0, 6), b"remote");
+}
+
+#[test]
+fn kernel_has_the_size_of_a_write_whose_thread_has_not_run_since_its_reply() {
+    let cluster = start_cluster(2);
+    let file = cluster.open_file(0, "file");
+    file.write_all_at(&[1; 100], 0).unwrap();
+    let writer = file.try_clone().unwrap();
+    let write = move || writer.write_all_at(&[2; 100], 2000).unwrap();
+    run_during_preempted_call(&cluster, (libc::SYS_pwrite64, write), || {
+        wait_until("the file is extended", || file.metadata().unwrap().len() == 2100);
+        let mapping = Mapping::new(&file, PAGE_SIZE);
+        mapping.store_byte(1000, 3);
+        drop(mapping);
+    });
+    file.sync_all().unwrap();
+    assert_eq!(read_content(&cluster.open_file(1, "file"))[1000], 3);
+}
+
+#[test]
+fn late_reply_to_a_chmod_undoes_no_remote_extension() {
+    for is_open in [false, true] {
+        let cluster = start_cluster(2);
+        let (path, remote) = (cluster.get_path(0, "file"), cluster.open_file(1, "file"));
+        remote.write_all_at(b"old", 0).unwrap();
+        // The call must send no lookup, because that would wait for the paused servers in its place.
+        let descriptor = open_with_flags(&path, if is_open { libc::O_RDWR } else { libc::O_PATH });
+        let link = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&descriptor));
+        let change_mode = move || rustix::fs::chmod(link, 0o600.into()).unwrap();
+        let local = run_during_preempted_call(&cluster, (libc::SYS_fchmodat, change_mode), || {
+            let is_changed = |permissions: Permissions| permissions.mode() & 0o777 == 0o600;
+            wait_until("the mode is changed", || is_changed(remote.metadata().unwrap().permissions()));
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            remote.write_all_at(b"remote", 3).unwrap();
+            open_file(&path)
+        });
+        assert_eq!(read_with_sendfile(&local, 0, 100), b"oldremote", "is_open={is_open}");
+    }
+}
+
+#[test]
+fn late_reply_to_a_punch_zeroes_no_later_remote_write() {
+    let cluster = start_cluster(2);
+    let [local, remote] = [0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
+    local.write_all_at(&[1; 4], 0).unwrap();
+    let (mapping, punched_file) = (Mapping::new(&local, PAGE_SIZE), local.try_clone().unwrap());
+    let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    // The kernel caches its probe of the capabilities, so the next call's first request is the punch.
+    fallocate(&local, mode, 3, 1).unwrap();
+    assert_eq!(mapping.load_byte(0), 1);
+    let punch = move || fallocate(&punched_file, mode, 1, 1).unwrap();
+    run_during_preempted_call(&cluster, (libc::SYS_fallocate, punch), || {
+        wait_until("the byte is punched", || read_content(&remote)[1] == 0);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        remote.write_all_at(&[2], 1).unwrap();
+        assert_eq!(mapping.load_byte(1), 2);
+    });
+    mapping.store_byte(0, 3);
+    mapping.sync_pages();
+    assert_eq!(read_content(&remote), [3, 2, 1, 0]);
+}
+
+/// Either order of the truncates is correct, but the mapping must agree with the file.
+#[test]
+fn truncate_drops_its_pages_if_another_mount_restores_the_size() {
+    let directory = SharedDirectory::create();
+    run_in_parallel(4, |rank| {
+        let [local, remote] = directory.open_on_both_mounts(&rank.to_string());
+        let mapping = Mapping::new(&local, PAGE_SIZE);
+        for round in 0..50 {
+            local.write_all_at(&[1; PAGE_SIZE], 0).unwrap();
+            assert_eq!(mapping.load_byte(0), 1);
+            std::thread::scope(|scope| {
+                scope.spawn(|| (0..3).for_each(|_| remote.write_all_at(&[2], PAGE_SIZE as u64 - 1).unwrap()));
+                local.set_len(1).unwrap();
+                assert_eq!(mapping.load_byte(1), 0, "round {round}");
+            });
+        }
+    });
+}
+
+#[test]
+fn allocation_hides_no_remote_write_after_the_old_size() {
+    let cluster = start_cluster(2);
+    let (path, remote) = (cluster.get_path(0, "file"), cluster.open_file(1, "file"));
+    remote.write_all_at(&[1], 0).unwrap();
+    let (reader, allocator) = (File::open(&path).unwrap(), open_with_flags(&path, libc::O_WRONLY));
+    fallocate(&allocator, FallocateFlags::empty(), 0, 2).unwrap();
+    let allocate = move || fallocate(&allocator, FallocateFlags::empty(), 0, 4).unwrap();
+    run_during_preempted_call(&cluster, (libc::SYS_fallocate, allocate), || {
+        wait_until("the file is extended", || read_content(&remote).len() == 4);
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        remote.write_all_at(&[2], 3).unwrap();
+        assert_eq!(read_with_sendfile(&reader, 0, 4), [1, 0, 0, 2]);
+    });
+    assert_eq!(read_with_sendfile(&reader, 0, 4), [1, 0, 0, 2]);
+}
+
+#[test]
+fn page_fault_beside_two_mounts_truncates_returns() {
+    let directory = SharedDirectory::create();
+    let [local, remote] = directory.open_on_both_mounts("file");
+    remote.write_all_at(&[1; 3000], 0).unwrap();
+    let mapping = Mapping::new(&local, PAGE_SIZE);
+    let truncate_file = || {
+        for round in 0..100 {
+            remote.write_all_at(&[1; 3000], 0).unwrap();
+            std::thread::scope(|scope| {
+                let truncate = scope.spawn(|| local.set_len(2000).unwrap());
+                std::thread::sleep(std::time::Duration::from_micros(100 * round));
+                remote.set_len(1000).unwrap();
+                wait_until("the truncate returns", || truncate.is_finished());
+            });
+        }
+    };
+    crate::mappings::run_beside(|| assert_eq!(mapping.load_byte(0), 1), truncate_file);
+}
+
+#[test]
+fn allocation_respects_the_file_size_limit_if_the_size_is_inflated() {
+    let directory = SharedDirectory::create();
+    let path = directory.get_path(0, "file");
+    let file = open_file(&path);
+    let _second_file = std::thread::scope(|scope| scope.spawn(|| open_file(&path)).join().unwrap());
+    wait_until("the size is inflated", || is_inflated(&file));
+    let (mut reader, mut writer) = std::io::pipe().unwrap();
+    let _child = ChildProcess::start(|| {
+        // SAFETY: the call has no preconditions.
+        unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+        setrlimit(Resource::Fsize, Rlimit { current: Some(100), maximum: Some(100) }).unwrap();
+        let result = fallocate(&file, FallocateFlags::empty(), 0, 101);
+        writer.write_all(&[u8::from(result == Err(rustix::io::Errno::FBIG))]).unwrap();
+    });
+    let mut is_refused = [0];
+    std::io::Read::read_exact(&mut reader, &mut is_refused).unwrap();
+    assert_eq!((is_refused, file.metadata().unwrap().len()), ([1], 0));
+}

@@ -1,0 +1,13 @@
+# A preempted write hid another mount's write
+
+**Found by** an independent tester (a model).
+
+**Symptom.** In 15 to 18 of 20 rounds, `sendfile` returned nothing for a synced page below the end of a local write whose thread had not run yet.
+
+**Cause.** The mount had recorded the new size, which the kernel gets only when that thread wakes.
+
+**Fix.** The mount raises the kernel's size by a notification before the reply, and only that raises its lower bound. See invariant 1 of [unapplied replies](../unapplied-replies.md).
+
+**Test.** `late_replies::kernel_has_the_size_of_a_write_whose_thread_has_not_run_since_its_reply`, `size_rises_only_with_a_completed_raise`.
+
+**Cost.** Three notifications for each extending request, unless the size is inflated.

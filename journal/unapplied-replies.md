@@ -1,0 +1,72 @@
+# Replies that the kernel has not applied yet
+
+**Decision.** The mount changes the kernel's size itself before a reply, and keeps each reply that can still change the size or a page until it has evidence that the caller has run.
+A timer only chooses when to retry, or when to take a path that is slower or can fail with `EAGAIN`. The decisions are synchronous methods of `CacheState` in `crates/fuse/src/kernel_inode/state`.
+
+**Problem.** Independent testers (models) found 21 bugs with one cause, and ten lost synced data. The kernel applies a reply on the caller's thread, when that wakes. The mount recorded the effect
+before the reply, forgot the reply of a closed file, or stopped waiting after 100 ms. Two rounds of single fixes had not converged.
+
+## What a caller does after its reply
+
+This is from the source of Linux 6.12.124. The runs were on 7.3, whose source was not available.
+
+| Reply | Steps | Record |
+|---|---|---|
+| `WRITE` | Once for each call: drop the written pages, and raise the size to the end. Nothing after an error. | `UnappliedExtension` |
+| `SETATTR`, `LINK` | Set the size. If it differs, zero and discard the pages after the smaller one. A truncate refuses other attributes until it returns. | `ReplyKind::Forced` |
+| `CREATE` | The same, without the inode lock | `Creation` |
+| `FALLOCATE` | If it extends, zero the pages after the old size, and raise it. Zero a punched range in place. | `UnappliedExtension`, `ReplyKind::Punch` |
+| `COPY_FILE_RANGE` | Discard the touched pages, and raise the size | `UnappliedExtension`, `ReplyKind::Copy` |
+| `GETATTR` of `SEEK_END` | Read the size | `ReplyKind::Seek` |
+
+## Evidence
+
+| Evidence | Covers |
+|---|---|
+| A later request under the exclusive inode lock, such as the mount's own lock call | Every reply but that to `CREATE` |
+| A write with a higher request ID | The same, except other writes |
+| A later `GETATTR` or `FLUSH` of the same thread | That thread's replies |
+| The last release; for a forced reply, the inode's eviction, which an empty `NOTIFY_STORE` confirms | All |
+| The reply's marker, in the nanoseconds of the cached access time | The size of a forced reply or `CREATE`; the whole reply if the size stays |
+
+The kernel assigns a write's ID under the inode lock, unless its queue of 8,192 background requests fills at that instant. Only then can an earlier asynchronous write pass for evidence.
+A mount that cannot call itself has neither the lock call nor the marker. It continues after 100 ms, and corrects the size at the next evidence.
+
+## Invariants
+
+| | Invariant | How |
+|---|---|---|
+| 0 | No error in the bounds makes an append overwrite data. | `size_checks`: a second lower bound falls to each size that leaves the mount, and rises only by `statx`. A write at or above it that seems to be an overwrite waits for a measurement. A contradiction logs "the kernel has an unexpected size". |
+| 1 | The bounds contain the kernel's size, whichever steps run or are skipped. | `extensions`: a reply only widens them. Unless the size is inflated, a notification raises it after each extending commit, and only its end raises the lower bound. |
+| 2 | No recall is acknowledged, no open returns and no size is changed while a reply could undo it. | `replies`: an update waits for the marker. It lowers or raises by a refresh while a truncate may be discarding pages, because the kernel refuses that until the end. The record outlives the last handle and the worker. A truncate's recall waits for an overtaken write while no other is running. |
+| 3 | The kernel's zeros never count as stores, and the mount drops their page. | A punched range is filled with zeros until the evidence, and its recalls wait. Bytes after a size that may rise are kept in a persistent record, and replace zeros in a write-back. A truncate drops the pages from its requested size on. |
+| 4 | A page read never waits without end for a step that can lock its page. | A read has one park time, after which `splice` gets `EAGAIN`. A refresh's calls keep their last page until they return, and changes wait for that. A truncate to the same size waits for no recall of pages. |
+| 5 | A call that succeeds because it has observed a size publishes that size. | `publish_observed_size` |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Wait for the lock call without a timeout | Rejected. `setxattr` requests attributes under the inode lock, and that reply waits for the update. A write holds the lock while it waits for another mount, whose acknowledgements are cumulative. Hence the marker, and the request IDs. |
+| Count a write as evidence only if it is synchronous | Rejected. After Linux 6.12 no flag of the request tells that. |
+| Raise the size only on demand | Rejected. Another mount's write below the new end sends no recall. |
+| Fill each page with zeros from the lower bound on | Rejected. A stale short read lowers that bound without an update, and the zeros would then hide writes that have returned. Restoring the bytes in a write-back shows no wrong byte. |
+| Reply to an overtaken truncate with the requested size | Rejected. The other mount's extension may be acknowledged already. |
+| Repeat a punch that a remote write has overtaken | Rejected. A reader could see it take effect twice. |
+| Take `FORGET` as evidence | Rejected. The kernel queues it apart from the requests, and also sends it for an inode that it keeps. |
+| Inspect the flags of each write above the measured size | Rejected. The thread of an asynchronous overwrite may be in a later append, and a polling thread delays the inspection. |
+| Measure only under the exclusive lock | Rejected. That lock call would stop all writers of the file behind one write to an unreachable object. A synchronous write holds the lock during its own measurement. |
+| `EINTR` for a refused `splice` | Not chosen. More programs repeat it, but the guarantees name `EAGAIN` as the retryable error. |
+
+**A wrong guess.** The first version marked a write as overtaken only at the end of the refresh. A unit test showed that its evidence can arrive between the refresh's `statx` and that end.
+
+## What remains
+
+No reply can be revoked, so these stay. By the source, none loses a synced write.
+
+- A forced reply that is applied after the lease has ended lowers the size until the next refresh: a brief false end of file, or `SIGBUS`.
+- A truncate that is acknowledged beside a running local write lets the reply of a write expose the zeros of a last page to `sendfile`, until the evidence.
+- A remote write that returns during an overlapping local punch can show as zeros until the punch's evidence. Its recall waits 100 ms for a punch without a reply, so this needs a slower one.
+- If a refresh outlasts its lease without its last page, because that fetch has failed or the worker gets no CPU, its call can discard a store that follows the next update at once.
+- The first open of a file whose slot was evicted trusts the latest replies. Only one older reply can be applied after them, and an open has both a lookup and a permission check, so that needs a displacement too. Invariant 0 covers the appends.
+- The reply to `CREATE` is not persistent, and a worker of 0.5.0 leaves no record. The next worker corrects the size after its lock call.
