@@ -31,6 +31,24 @@ A file with several links stores one path. If that link's directory leaves the s
 | A source that was unmounted for 4 s evicted a removed file, with the bytes that were appended to it. | A failed fill evicts no imported file. | |
 | Two links became two files if the block count changed between their reads. This was shown only with a source in memory. | The digest omits the count. | |
 
+## Written files in a prepared tree
+
+Testers showed that a metadata restore makes "unpublished" reversible, and that paths do not identify anything. These options were compared on paper, and the chosen ones were run.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What does a restore do with a prepared tree that has written files? | It stays prepared. A pass keeps and lists each file with objects or an archive copy. | Publishing it in the restore: the names that the source got after the backup's pass would never be imported. Moving the files to `lost+found`: every filled file would lose its name. |
+| Where is that checked? | The leader omits such names from each command, and apply refuses them again from version 6 on. | Apply alone, which protects nothing before the finalization. |
+| What if the source is gone by then? | `--publish`, which only a tree with a written file accepts. | Only refusing `--remove`, which was the first plan, and would have made those files unreachable for ever. |
+| What identifies the source? | The root's inode number, which the rows of the earlier passes already have. An empty source is refused. | The device or `f_fsid`, which differ between machines and mounts. A birth time, which NFS lacks, and the imports of 0.5.0 too. |
+| What identifies a published destination? | A comparison of its names with the source, at each repetition. | The ID of its root: `rm -r DESTINATION/*` and a later change of the source keep that. Failing every repetition, which breaks the resumption after a crash. |
+| How is a path opened without links? | One `openat` with `O_NOFOLLOW` for each component. | `openat2` with a fallback, which is two implementations. Dropping `RestrictSUIDSGID`, which leaves containers broken. |
+
+The roots of two file systems of one type can have the same inode number. If another one with files is mounted at `SOURCE`, a pass imports that. It deletes no written file.
+
+A file whose content changes between two passes keeps its ID from version 6 on, so a restore of the earlier backup finds its writes under its name. One with another owner, mode or
+ACL does not, because the restore would give its new bytes the old permissions.
+
 ## Checks
 
 A quarter of the simulator's rounds import a tree during their faults, and change the source of one file after the publication. `--defect hide-source-change` shows that the

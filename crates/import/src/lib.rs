@@ -3,54 +3,42 @@
 //! A pass keeps no state. The leader compares each entry with the tree, so a repeated pass commits only the differences,
 //! whether the previous one has ended or was interrupted.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod comparison;
+mod source;
+
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 
-use futures::stream::{self, FuturesUnordered};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use stripefs_client::{Administration, Bytes, FileId};
+use source::{CONCURRENT_BATCH_COUNT, Directory, walk_directories};
+pub use source::{PassReport, PathList};
+use stripefs_client::{Administration, Bytes, Error, FileId};
 use stripefs_protocol::import::{
-    BeginImport, ImportPass, ImportStatus, ProbeSource, SourceEntry, SourcePath, TREE_NAME, UpdateImport,
+    BeginImport, ImportPass, ImportStatus, ProbeSource, SkipReason, SourceEntry, SourcePath, TREE_NAME,
+    UpdateImport, UpdateImportEntries, UpdatedImportEntries,
 };
-use stripefs_protocol::metadata::{
-    ACCESS_ACL_ATTRIBUTE, DEFAULT_ACL_ATTRIBUTE, Name, NewFile, ReadDirectory, User,
-};
+use stripefs_protocol::metadata::{DirectoryEntry, MetadataError, Name, NewFile, ReadDirectory, User};
 use stripefs_runtime::Runtime;
-use stripefs_source_tree::{Description, SourceTree, get_absolute_path};
+use stripefs_source_tree::{Description, SourceTree};
 use tokio::sync::Semaphore;
 
-const CONCURRENT_DIRECTORY_COUNT: usize = 64;
-/// Of one directory. Each is a thread that waits for the source.
-const CONCURRENT_BATCH_COUNT: usize = 8;
 /// Bounds the commands that other clients' changes wait for.
 const MAX_SENT_NAME_COUNT: usize = 4 * UpdateImport::MAX_NAME_COUNT;
 /// A request ends with the entry whose extended attributes reach this.
 const MAX_ATTRIBUTE_BYTES_PER_REQUEST: usize = 1 << 20;
-const MAX_LISTED_FAILURE_COUNT: usize = 100;
-const KEPT_ATTRIBUTE_PREFIXES: [&[u8]; 5] =
-    [b"user.", b"trusted.", b"security.", ACCESS_ACL_ATTRIBUTE, DEFAULT_ACL_ATTRIBUTE];
+const ROOT_USER: User = User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
 
 #[derive(Debug, thiserror::Error)]
 pub enum ImportError {
     #[error("cannot read the source: {0}")]
     Source(#[from] io::Error),
+    #[error(
+        "the metadata leader runs release 0.5.0, whose passes can delete written files; upgrade it, and repeat the command"
+    )]
+    PreviousRelease,
     #[error(transparent)]
-    Cluster(#[from] stripefs_client::Error),
-}
-
-#[derive(Clone, Debug, Default)]
-pub struct PassReport {
-    pub name_count: u64,
-    /// The names that were added, changed or removed. A removed tree counts once.
-    pub changed_count: u64,
-    /// The tree lacks these names, so it must not be published.
-    pub failure_count: u64,
-    pub first_failures: Vec<(PathBuf, String)>,
-    /// How many files have each extended attribute of a namespace that stripefs lacks.
-    pub skipped_attributes: BTreeMap<Name, u64>,
+    Cluster(#[from] Error),
 }
 
 pub struct Importer {
@@ -62,17 +50,11 @@ pub struct Importer {
     report: Mutex<PassReport>,
 }
 
-/// A directory of the source, and its counterpart.
-struct Directory {
-    path: SourcePath,
-    file: FileId,
-    device: u64,
-}
-
 /// What a part of a directory's entries has become.
 #[derive(Default)]
 struct UpdatedEntries {
-    names: Vec<Name>,
+    /// The names that the directory now has as in the source.
+    name_count: u64,
     subdirectories: Vec<Directory>,
     /// The highest count of the directory's entries that any request has seen.
     entry_count: u64,
@@ -96,15 +78,6 @@ impl Importer {
         self.report.lock().clone()
     }
 
-    async fn describe_root(&self) -> io::Result<Description> {
-        let (tree, root) = (self.tree.clone(), self.root.clone());
-        let description = self.runtime.run_blocking(move || tree.describe_file(&root)).await?;
-        match description.inode.kind {
-            NewFile::Directory => Ok(description),
-            _ => Err(io::ErrorKind::NotADirectory.into()),
-        }
-    }
-
     /// Creates or continues the import whose destination is `name` in `parent`.
     pub async fn begin_pass(&self, parent: FileId, name: Name) -> Result<ImportStatus, ImportError> {
         let inode = self.describe_root().await?.inode.version.inode;
@@ -112,68 +85,48 @@ impl Importer {
         Ok(self.administration.call_with_id(|id| BeginImport { id, source, parent, name }).await?)
     }
 
+    async fn check_leader_release(&self, pass: ImportPass) -> Result<(), ImportError> {
+        let (path, entries, removed_names) = Default::default();
+        let update = UpdateImport { pass, directory: pass.import, path, entries, removed_names };
+        match self.administration.call(UpdateImportEntries { update: update.clone() }).await {
+            Err(Error::Metadata(MetadataError::InvalidRequest(_))) => {
+                self.administration.call(update).await?;
+                Err(ImportError::PreviousRelease)
+            }
+            result => Ok(result.map(drop)?),
+        }
+    }
+
     /// Continues after an entry that cannot be read, and reports it.
     pub async fn run_pass(&self, pass: ImportPass) -> Result<PassReport, ImportError> {
         *self.report.lock() = PassReport::default();
+        self.check_leader_release(pass).await?;
         let root = self.describe_root().await?;
-        let holder = Directory { path: self.root.clone(), file: pass.import, device: root.device };
-        let entry = self.create_entry(TREE_NAME.into(), root);
-        let mut pending = self.send_entries(pass, &holder, vec![entry]).await?.subdirectories;
-        pending.iter_mut().for_each(|root| root.path = self.root.clone());
-        let mut running = FuturesUnordered::new();
-        loop {
-            // The last directories come first, which keeps the list short.
-            let first_index = pending.len().saturating_sub(CONCURRENT_DIRECTORY_COUNT - running.len());
-            running
-                .extend(pending.drain(first_index..).map(|directory| self.update_directory(pass, directory)));
-            match running.try_next().await? {
-                Some(subdirectories) => pending.extend(subdirectories),
-                None => return Ok(self.get_report()),
+        let holder = Directory::new(self.root.clone(), pass.import, &root);
+        let roots = self.send_entries(pass, &holder, vec![(TREE_NAME.into(), root)]).await?.subdirectories;
+        for mut root in roots {
+            root.path = self.root.clone();
+            walk_directories(root, |directory| self.update_directory(pass, directory)).await?;
+        }
+        Ok(self.get_report())
+    }
+
+    fn report_skipped_name(&self, path: &SourcePath, reason: &SkipReason) {
+        let report = &mut *self.report.lock();
+        match reason {
+            SkipReason::Refused(reason) => report.failures.add_path(path, reason),
+            SkipReason::Written => report
+                .written_paths
+                .add_path(path, "the destination keeps what it had before the metadata restore"),
+            SkipReason::WrittenElsewhere(other_path) => {
+                let location = other_path
+                    .clone()
+                    .map_or("another name".into(), |path| format!("the path {:?}", Name(path)));
+                report
+                    .written_paths
+                    .add_path(path, format!("its file has {location} since the metadata restore"))
             }
         }
-    }
-
-    fn record_failure(&self, path: &SourcePath, reason: String) {
-        let mut report = self.report.lock();
-        report.failure_count += 1;
-        if report.first_failures.len() < MAX_LISTED_FAILURE_COUNT {
-            report.first_failures.push((get_absolute_path(path), reason));
-        }
-    }
-
-    fn create_entry(
-        &self,
-        name: Name,
-        Description { mut inode, access_time, .. }: Description,
-    ) -> SourceEntry {
-        let is_skipped = |(name, _): &mut (Name, Bytes)| {
-            !KEPT_ATTRIBUTE_PREFIXES.iter().any(|prefix| name.0.starts_with(prefix))
-        };
-        for (name, _) in inode.extended_attributes.extract_if(.., is_skipped) {
-            *self.report.lock().skipped_attributes.entry(name).or_default() += 1;
-        }
-        SourceEntry { name, inode, access_time }
-    }
-
-    async fn describe_entries(&self, directory: &Directory, names: Vec<Name>) -> Vec<SourceEntry> {
-        let (tree, path) = (self.tree.clone(), directory.path.clone());
-        let describe_name = move |name| (tree.describe_file(&path.join_name(&name)), name);
-        let results =
-            self.runtime.run_blocking(|| Vec::from_iter(names.into_iter().map(describe_name))).await;
-        let mut entries = Vec::new();
-        for (result, name) in results {
-            let path = directory.path.join_name(&name);
-            match result {
-                Ok(description) if description.device == directory.device => {
-                    entries.push(self.create_entry(name, description))
-                }
-                Ok(_) => {
-                    self.record_failure(&path, "it is in another file system; import that separately".into())
-                }
-                Err(error) => self.record_failure(&path, error.to_string()),
-            }
-        }
-        entries
     }
 
     async fn send_update(
@@ -181,16 +134,23 @@ impl Importer {
         pass: ImportPass,
         directory: &Directory,
         (entries, removed_names): (Vec<SourceEntry>, Vec<Name>),
-    ) -> Result<(Vec<FileId>, u64), ImportError> {
+    ) -> Result<UpdatedImportEntries, ImportError> {
         let name_count = entries.len() as u64;
         let _permits = self.sent_names.acquire_many((entries.len() + removed_names.len()) as u32).await;
         let path = directory.path.relative.clone();
-        let request = UpdateImport { pass, directory: directory.file, path, entries, removed_names };
-        let response = self.administration.call(request).await?;
+        let update = UpdateImport { pass, directory: directory.file, path, entries, removed_names };
+        let response = self.administration.call(UpdateImportEntries { update }).await?;
+        for (name, reason) in &response.skipped_names {
+            let is_root = directory.file == pass.import;
+            self.report_skipped_name(
+                &if is_root { self.root.clone() } else { directory.path.join_name(name) },
+                reason,
+            );
+        }
         let mut report = self.report.lock();
         report.name_count += name_count;
-        report.changed_count += response.changed_count;
-        Ok((response.files, response.entry_count))
+        report.changed_count += response.directory.changed_count;
+        Ok(response)
     }
 
     /// Sends at least one request, to learn the entry count.
@@ -198,30 +158,37 @@ impl Importer {
         &self,
         pass: ImportPass,
         directory: &Directory,
-        mut entries: Vec<SourceEntry>,
+        mut entries: Vec<(Name, Description)>,
     ) -> Result<UpdatedEntries, ImportError> {
+        entries.iter_mut().for_each(|(_, description)| self.remove_unstored_attributes(description));
         let mut updated = UpdatedEntries::default();
         loop {
             let mut attribute_bytes = 0;
-            let fits_in_request = |entry: &&SourceEntry| {
-                let attributes = entry.inode.extended_attributes.iter();
+            let fits_in_request = |(_, description): &&(Name, Description)| {
+                let attributes = description.inode.extended_attributes.iter();
                 let bytes = attributes.map(|(name, value)| name.0.len() + value.len()).sum::<usize>();
                 attribute_bytes += bytes;
                 attribute_bytes - bytes < MAX_ATTRIBUTE_BYTES_PER_REQUEST
             };
             let count = entries.iter().take_while(fits_in_request).count();
-            let sent = Vec::from_iter(entries.drain(..count));
-            let is_directory = |entry: &SourceEntry| matches!(entry.inode.kind, NewFile::Directory);
-            let names = Vec::from_iter(sent.iter().map(|entry| (entry.name.clone(), is_directory(entry))));
-            let (files, entry_count) = self.send_update(pass, directory, (sent, Vec::new())).await?;
-            for ((name, is_directory), file) in names.into_iter().zip(files) {
-                if is_directory {
-                    let path = directory.path.join_name(&name);
-                    updated.subdirectories.push(Directory { path, file, device: directory.device });
+            let mut sent = Vec::from_iter(entries.drain(..count));
+            let create_entry = |(name, Description { inode, access_time, .. }): &(Name, Description)| {
+                SourceEntry { name: name.clone(), inode: inode.clone(), access_time: *access_time }
+            };
+            let sent_entries = Vec::from_iter(sent.iter().map(create_entry));
+            let response = self.send_update(pass, directory, (sent_entries, Vec::new())).await?;
+            sent.retain(|(name, _)| response.skipped_names.iter().all(|(skipped, _)| skipped != name));
+            for ((name, description), file) in sent.iter().zip(response.directory.files) {
+                if matches!(description.inode.kind, NewFile::Directory) {
+                    updated.subdirectories.push(Directory::new(
+                        directory.path.join_name(name),
+                        file,
+                        description,
+                    ));
                 }
-                updated.names.push(name);
+                updated.name_count += 1;
             }
-            updated.entry_count = updated.entry_count.max(entry_count);
+            updated.entry_count = updated.entry_count.max(response.directory.entry_count);
             if entries.is_empty() {
                 return Ok(updated);
             }
@@ -234,57 +201,62 @@ impl Importer {
         pass: ImportPass,
         directory: Directory,
     ) -> Result<Vec<Directory>, ImportError> {
-        let (tree, path) = (self.tree.clone(), directory.path.clone());
-        let names = match self.runtime.run_blocking(move || tree.list_names(&path)).await {
-            Ok(names) => names,
-            Err(error) => {
-                self.record_failure(&directory.path, error.to_string());
-                return Ok(Vec::new());
-            }
-        };
-        let mut batches = Vec::from_iter(names.chunks(UpdateImport::MAX_NAME_COUNT).map(<[Name]>::to_vec));
-        batches.resize(batches.len().max(1), Vec::new());
-        let update_batch = async |names| {
-            let entries = self.describe_entries(&directory, names).await;
-            self.send_entries(pass, &directory, entries).await
-        };
-        let mut results = stream::iter(batches).map(update_batch).buffer_unordered(CONCURRENT_BATCH_COUNT);
-        let (mut names, mut subdirectories, mut entry_count) = (BTreeSet::new(), Vec::new(), 0);
+        let Some((handle, mut names)) = self.list_directory(&directory).await else { return Ok(Vec::new()) };
+        // A listing beside a rename can have a name twice.
+        names.sort_unstable();
+        names.dedup();
+        let mut updates = Vec::new();
+        for entries in self.describe_batches((&directory, handle), &names) {
+            updates.push(async { self.send_entries(pass, &directory, entries.await).await });
+        }
+        let mut results = stream::iter(updates).buffer_unordered(CONCURRENT_BATCH_COUNT);
+        let (mut name_count, mut subdirectories, mut entry_count) = (0, Vec::new(), 0);
         while let Some(updated) = results.try_next().await? {
-            names.extend(updated.names);
+            name_count += updated.name_count;
             subdirectories.extend(updated.subdirectories);
             entry_count = entry_count.max(updated.entry_count);
         }
-        if entry_count > names.len() as u64 {
+        if entry_count > name_count {
             self.remove_other_names(pass, &directory, &names).await?;
         }
         Ok(subdirectories)
     }
 
+    /// `after` becomes `None` with the last page. This bypasses the client's cache, because an unpublished tree changes
+    /// without recalls.
+    async fn read_next_entries(
+        &self,
+        directory: FileId,
+        after: &mut Option<u64>,
+        includes_attributes: bool,
+    ) -> Result<Vec<DirectoryEntry>, ImportError> {
+        let request = ReadDirectory {
+            user: ROOT_USER,
+            directory,
+            after: after.unwrap_or_default(),
+            max_entry_count: UpdateImport::MAX_NAME_COUNT as u32,
+            includes_attributes,
+            permit: None,
+        };
+        let page = self.administration.call(request).await?;
+        *after = page.entries.last().map(|entry| entry.cookie).or(*after).filter(|_| !page.is_last);
+        Ok(page.entries)
+    }
+
+    /// `sorted_names` is the source's listing, so it includes the names that could not be described.
     async fn remove_other_names(
         &self,
         pass: ImportPass,
         directory: &Directory,
-        names: &BTreeSet<Name>,
+        sorted_names: &[Name],
     ) -> Result<(), ImportError> {
-        let mut request = ReadDirectory {
-            user: User { uid: 0, gid: 0, supplementary_groups: Vec::new() },
-            directory: directory.file,
-            after: 0,
-            max_entry_count: UpdateImport::MAX_NAME_COUNT as u32,
-            includes_attributes: false,
-            permit: None,
-        };
-        loop {
-            // This bypasses the client's cache, because an unpublished tree changes without recalls.
-            let page = self.administration.call(request.clone()).await?;
-            request.after = page.entries.last().map_or(request.after, |entry| entry.cookie);
-            let others =
-                page.entries.into_iter().map(|entry| entry.name).filter(|name| !names.contains(name));
-            self.send_update(pass, directory, (Vec::new(), others.collect())).await?;
-            if page.is_last {
-                return Ok(());
-            }
+        let mut after = Some(0);
+        while after.is_some() {
+            let entries = self.read_next_entries(directory.file, &mut after, false).await?;
+            let mut others = Vec::from_iter(entries.into_iter().map(|entry| entry.name));
+            others.retain(|name| sorted_names.binary_search(name).is_err());
+            self.send_update(pass, directory, (Vec::new(), others)).await?;
         }
+        Ok(())
     }
 }

@@ -205,6 +205,9 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         Administration(AdministrationRequest::BeginImport(request)) => check_name(&request.name)
             .and(check_limit("path length", request.source.root.len(), MAX_PATH_LENGTH)),
         Administration(AdministrationRequest::UpdateImport(request)) => check_import_update(request),
+        Administration(AdministrationRequest::UpdateImportEntries(request)) => {
+            check_import_update(&request.update)
+        }
         Administration(AdministrationRequest::AddPolicy(AddPolicy { name, rule, .. })) => {
             check_limit("policy name length", name.len(), MAX_LABEL_LENGTH)?;
             check_limit(

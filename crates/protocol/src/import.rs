@@ -111,13 +111,42 @@ pub struct UpdatedDirectory {
     pub entry_count: u64,
 }
 
+/// Like [`UpdateImport`], which fails if it must skip a name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UpdateImportEntries {
+    pub update: UpdateImport,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UpdatedImportEntries {
+    /// Its `files` omit the skipped names.
+    pub directory: UpdatedDirectory,
+    pub skipped_names: Vec<(Name, SkipReason)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SkipReason {
+    /// The name has a file, or a tree with a file, that programs may have written before a metadata restore.
+    Written,
+    /// The source's file has become such a file under another name, which is this path if it is visible.
+    WrittenElsewhere(Option<Bytes>),
+    /// The source's file exceeds a limit.
+    Refused(String),
+}
+
+/// Publishes a tree whose publication a metadata restore has undone, without a pass. Idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PublishRestoredImport {
+    pub import: ImportId,
+}
+
 /// Gives the tree its name, and starts the fills. Idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PublishImport {
     pub pass: ImportPass,
 }
 
-/// Deletes a part of an unpublished import, or the record of a finished one. Returns whether nothing is left.
+/// Deletes a part of an unpublished import without written files, or the record of a finished one. Returns whether nothing is left.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RemoveImport {
     pub import: ImportId,
@@ -137,7 +166,7 @@ pub struct ImportTotals {
 pub struct ImportStatus {
     pub pass: ImportPass,
     pub source: Bytes,
-    /// `None` if its directory is deleted.
+    /// `None` if its directory is deleted, or the published tree no longer has that name.
     pub destination: Option<Bytes>,
     /// The files that needed the source at the publication. `None` until then.
     pub published: Option<ImportTotals>,
@@ -148,7 +177,7 @@ pub struct ImportStatus {
 }
 
 impl ImportStatus {
-    /// Returns whether the source can be retired.
+    /// Returns whether no file needs the source.
     pub fn is_finished(&self) -> bool {
         self.published.is_some() && self.remaining.file_count == 0
     }

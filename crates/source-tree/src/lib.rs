@@ -24,16 +24,25 @@ pub struct Description {
     pub access_time: Timestamp,
     /// Inode numbers are unique only within one device.
     pub device: u64,
+    /// A bind mount can have the device of its parent.
+    pub is_mount_point: bool,
 }
 
+/// No call follows a symbolic link below the root.
 pub trait SourceTree: Debug + Send + Sync {
-    fn list_names(&self, directory: &SourcePath) -> io::Result<Vec<Name>>;
+    fn open_directory(&self, path: &SourcePath) -> io::Result<Box<dyn OpenDirectory>>;
 
-    /// Follows no symbolic link at the end of `path`.
-    fn describe_file(&self, path: &SourcePath) -> io::Result<Description>;
-
-    /// Follows no symbolic link below the root.
     fn open_file(&self, path: &SourcePath) -> io::Result<Box<dyn OpenFile>>;
+}
+
+/// Stays the same directory, whatever takes its path.
+pub trait OpenDirectory: Send + Sync {
+    fn describe_directory(&self) -> io::Result<Description>;
+
+    fn list_names(&self, max_count: usize) -> io::Result<Vec<Name>>;
+
+    /// All attributes are those of one file, even if another takes `name` meanwhile.
+    fn describe_entry(&self, name: &Name) -> io::Result<Description>;
 }
 
 pub trait OpenFile: Send + Sync {

@@ -5,13 +5,12 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use stripefs_layout::Timestamp;
 use stripefs_protocol::import::{SourceInode, SourcePath, SourceVersion};
 use stripefs_protocol::metadata::{Name, NewFile};
 
-use crate::{Description, OpenFile, SourceTree};
+use crate::{Description, OpenDirectory, OpenFile, SourceTree};
 
 const ROOT_INODE: u64 = 1;
 
@@ -30,6 +29,8 @@ struct State {
     files: BTreeMap<u64, MemoryFile>,
     change_count: i64,
     read_error: Option<i32>,
+    unreadable_path: Option<Vec<u8>>,
+    mount_points: Vec<u64>,
 }
 
 /// Ignores the root of each path.
@@ -89,6 +90,17 @@ impl MemoryTree {
         change(file);
     }
 
+    /// Keeps the change time, as a read does.
+    pub fn set_access_time(&self, path: &str, seconds: i64) {
+        let State { paths, files, .. } = &mut *self.0.lock();
+        files.get_mut(&paths[path.as_bytes()]).expect("the file exists").access_time.seconds = seconds;
+    }
+
+    pub fn add_bind_mount(&self, path: &str) {
+        let state = &mut *self.0.lock();
+        state.mount_points.push(state.paths[path.as_bytes()]);
+    }
+
     pub fn link_file(&self, path: &str, new_path: &str) {
         self.change_file(path, |file| file.inode.has_several_links = true);
         let paths = &mut self.0.lock().paths;
@@ -97,6 +109,18 @@ impl MemoryTree {
 
     pub fn remove_tree(&self, path: &str) {
         self.0.lock().paths.retain(|other, _| !is_within(other, path));
+    }
+
+    /// Hides all files behind another root directory, as an unmount does, until the returned function is called.
+    pub fn unmount_tree(&self) -> impl FnOnce() + use<> {
+        let (tree, paths) = (self.clone(), std::mem::take(&mut self.0.lock().paths));
+        self.create_file("", NewFile::Directory);
+        move || tree.0.lock().paths = paths
+    }
+
+    /// Makes the description of the file at `path` fail.
+    pub fn set_unreadable_path(&self, path: Option<&str>) {
+        self.0.lock().unreadable_path = path.map(Vec::from);
     }
 
     pub fn rename_tree(&self, path: &str, new_path: &str) {
@@ -117,21 +141,55 @@ impl MemoryTree {
 }
 
 impl SourceTree for MemoryTree {
-    fn list_names(&self, directory: &SourcePath) -> io::Result<Vec<Name>> {
-        self.find_inode(directory)?;
-        let (state, prefix) = (self.0.lock(), directory.join_name(&Name(Bytes::new())).relative);
-        let names = state.paths.keys().filter_map(|path| path.strip_prefix(&*prefix));
-        Ok(names.filter(|name| !name.is_empty() && !name.contains(&b'/')).map(Name::from).collect())
-    }
-
-    fn describe_file(&self, path: &SourcePath) -> io::Result<Description> {
-        let number = self.find_inode(path)?;
-        let file = &self.0.lock().files[&number];
-        Ok(Description { inode: file.inode.clone(), access_time: file.access_time, device: 0 })
+    fn open_directory(&self, path: &SourcePath) -> io::Result<Box<dyn OpenDirectory>> {
+        Ok(Box::new(MemoryDirectory { tree: self.clone(), inode: self.find_inode(path)? }))
     }
 
     fn open_file(&self, path: &SourcePath) -> io::Result<Box<dyn OpenFile>> {
         Ok(Box::new(MemoryHandle(self.clone(), self.find_inode(path)?)))
+    }
+}
+
+struct MemoryDirectory {
+    tree: MemoryTree,
+    inode: u64,
+}
+
+impl State {
+    /// Returns the start of the paths in `directory`.
+    fn find_prefix(&self, directory: u64) -> io::Result<Vec<u8>> {
+        let (path, _) =
+            self.paths.iter().find(|(_, inode)| **inode == directory).ok_or(ErrorKind::NotFound)?;
+        Ok(if path.is_empty() { Vec::new() } else { [path, &b"/"[..]].concat() })
+    }
+
+    fn describe_inode(&self, inode: u64) -> Description {
+        let is_mount_point = self.mount_points.contains(&inode);
+        let MemoryFile { inode, access_time, .. } = &self.files[&inode];
+        Description { inode: inode.clone(), access_time: *access_time, device: 0, is_mount_point }
+    }
+}
+
+impl OpenDirectory for MemoryDirectory {
+    fn describe_directory(&self) -> io::Result<Description> {
+        Ok(self.tree.0.lock().describe_inode(self.inode))
+    }
+
+    fn list_names(&self, max_count: usize) -> io::Result<Vec<Name>> {
+        let state = self.tree.0.lock();
+        let prefix = state.find_prefix(self.inode)?;
+        let names = state.paths.keys().filter_map(|path| path.strip_prefix(&*prefix));
+        let names = names.filter(|name| !name.is_empty() && !name.contains(&b'/'));
+        Ok(names.take(max_count).map(Name::from).collect())
+    }
+
+    fn describe_entry(&self, name: &Name) -> io::Result<Description> {
+        let state = self.tree.0.lock();
+        let path = [&state.find_prefix(self.inode)?[..], &name.0].concat();
+        if state.unreadable_path.as_ref() == Some(&path) {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
+        Ok(state.describe_inode(*state.paths.get(&path).ok_or(ErrorKind::NotFound)?))
     }
 }
 

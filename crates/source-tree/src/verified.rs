@@ -121,7 +121,7 @@ mod tests {
         file.set_modified(std::time::UNIX_EPOCH).unwrap();
         let root = Bytes::copy_from_slice(root.as_os_str().as_bytes());
         let path = SourcePath { root, relative: "directory/file".into() };
-        SourceFile { import: FileId(2), version: PosixTree.describe_file(&path).unwrap().inode.version, path }
+        SourceFile { import: FileId(2), version: file.get_version().unwrap(), path }
     }
 
     #[test]

@@ -31,6 +31,17 @@ impl FileRecord {
             SourceRecord::Objects { .. } | SourceRecord::Archive(_) => None,
         }
     }
+
+    /// Returns whether the source of an import has all of the file's content. An unpublished file lacks that property
+    /// if a metadata restore has undone its publication, and has found its objects or its archive copy.
+    pub fn is_unwritten_import(&self) -> bool {
+        // An empty file has no backing.
+        let source_size = self.get_imported_source().map_or(0, |source| source.version.size);
+        let backed_length = self.backing.as_ref().map_or(0, |backing| backing.length);
+        self.objects.is_empty()
+            && self.archive.stored.is_none()
+            && [self.size, backed_length] == [source_size; 2]
+    }
 }
 
 /// Makes `file`, which has no objects, a released file with the content of `source`.

@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use fuser::Errno;
 use parking_lot::Mutex;
 use stripefs_client::{Bytes, Error, ExtendedAttributeChange, FileError, FileId, User};
-use stripefs_protocol::metadata::{ACCESS_ACL_ATTRIBUTE, DEFAULT_ACL_ATTRIBUTE, FindFiles};
+use stripefs_protocol::metadata::{
+    ACCESS_ACL_ATTRIBUTE, DEFAULT_ACL_ATTRIBUTE, FindFiles, is_stored_attribute,
+};
 
 use super::privileges::CAPABILITIES_ATTRIBUTE;
 use super::{FileSystem, Result};
@@ -13,10 +15,6 @@ use crate::control::{self, FileIdentity, VirtualAttribute};
 use crate::convert::to_errno;
 use crate::request::Caller;
 
-/// Except for access control lists, these attributes have no effect here, so they are not stored.
-const SYSTEM_PREFIX: &[u8] = b"system.";
-/// SELinux labels a FUSE mount as a whole. After one refusal `ls -l` stops asking for each entry's label.
-const LABEL_ATTRIBUTE: &[u8] = b"security.selinux";
 const MAX_REFUSAL_COUNT: usize = 1024;
 
 /// Why the latest stripings were refused, by user ID and file. The reply to `setxattr` has only an errno.
@@ -33,11 +31,6 @@ impl StripingRefusals {
     fn find_reason(&self, user: &User, file: FileId) -> Option<String> {
         self.0.lock().iter().find(|(key, _)| *key == (user.uid, file)).map(|(_, reason)| reason.clone())
     }
-}
-
-fn is_unsupported(name: &[u8]) -> bool {
-    name.starts_with(SYSTEM_PREFIX) && !matches!(name, ACCESS_ACL_ATTRIBUTE | DEFAULT_ACL_ATTRIBUTE)
-        || name == LABEL_ATTRIBUTE
 }
 
 impl FileSystem {
@@ -92,7 +85,7 @@ impl FileSystem {
                 self.wait_for_deferred_pages().await;
                 Ok(Bytes::new())
             }
-            None if is_unsupported(name) => Err(Errno::EOPNOTSUPP),
+            None if !is_stored_attribute(name) => Err(Errno::EOPNOTSUPP),
             None => {
                 let result = self.client.get_extended_attribute(user, file, name).await;
                 if matches!(name, ACCESS_ACL_ATTRIBUTE | DEFAULT_ACL_ATTRIBUTE) {
@@ -106,7 +99,12 @@ impl FileSystem {
     /// Returns the names of the stored attributes, each followed by a NUL.
     pub(crate) async fn list_extended_attributes(&self, user: &User, file: FileId) -> Result<Bytes> {
         let names = self.client.list_extended_attributes(user, file).await.map_err(to_errno)?;
-        Ok(names.iter().flat_map(|name| name.0.iter().copied().chain([0])).collect())
+        // An import of release 0.5.0, or a library client, may have stored a label.
+        Ok(names
+            .iter()
+            .filter(|name| is_stored_attribute(&name.0))
+            .flat_map(|name| name.0.iter().copied().chain([0]))
+            .collect())
     }
 
     pub(crate) async fn change_extended_attribute(
@@ -136,7 +134,7 @@ impl FileSystem {
             (Some(VirtualAttribute::Discard), ExtendedAttributeChange::Set(value)) => {
                 Box::pin(self.client.discard_trash(user, control::decode_argument(&value)?)).await
             }
-            _ if is_unsupported(name) => return Err(Errno::EOPNOTSUPP),
+            _ if !is_stored_attribute(name) => return Err(Errno::EOPNOTSUPP),
             (_, change) => self.client.set_extended_attribute(user, file, name, change).await,
         };
         result.map_err(to_errno)

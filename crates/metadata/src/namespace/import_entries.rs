@@ -1,30 +1,28 @@
 //! Makes the entries of an unpublished import equal to those of its source.
 //!
-//! No path leads to these files, so nobody has them open or cached, and they are deleted at once.
+//! No path leads to these files, so nobody has them open or cached, and they are deleted at once. But a metadata
+//! restore can undo a publication, so they may have been written. Such a file is never deleted or changed.
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{Transaction, View, encode_value};
+use stripefs_controller_state::get_cluster_version;
 use stripefs_controller_state::record::import::set_imported_source;
 use stripefs_controller_state::record::tables::FILES;
 use stripefs_layout::{ClientId, FileId, Timestamp};
-use stripefs_protocol::import::{
-    ImportId, SourceEntry, SourceFile, SourceInode, SourcePath, UpdateImport, UpdatedDirectory,
-};
+use stripefs_protocol::import::{ImportId, SourceEntry, SourceFile, SourceInode, SourcePath, UpdateImport};
 use stripefs_protocol::metadata::{
-    ExtendedAttributeChange, FileError, FileKind, MetadataError, Name, NewFile, RequestId,
-    SetExtendedAttribute, User,
+    ExtendedAttributeChange, FileError, FileKind, Name, NewFile, RequestId, SetExtendedAttribute, User,
 };
 
 use super::create::{allocate_inode, build_content};
 use super::directory::{StoredEntry, insert_entry, is_dot_name, list_entries, remove_entry};
 use super::extended_attributes::delete_extended_attributes;
-use super::imports::load_unpublished_import;
-use super::inode::Content;
+use super::imports::{load_unpublished_import, refuse_request};
 use super::permissions::MODE_MASK;
 use super::unlink::delete_inode;
 use super::{Inode, find_entry, find_inode, get_inode, is_acl_attribute, set_acl, set_extended_attribute};
-use crate::failure::{Failure, Result, require_condition};
-use crate::state::tables::SOURCE_INODES;
+use crate::failure::{Result, require_condition};
+use crate::state::tables::{EXTENDED_ATTRIBUTES, INODES, SOURCE_INODES};
 
 /// Bounds the delay of the commands behind one that removes a tree.
 pub(super) const MAX_REMOVALS_PER_COMMAND: usize = 1024;
@@ -44,60 +42,70 @@ fn compute_digest(inode: &SourceInode) -> [u8; 32] {
 }
 
 /// Returns the file that has the digest of `inode`, with its stored bytes.
-fn find_equal_file(view: &dyn View, import: ImportId, inode: &SourceInode) -> Result<Option<(Inode, u64)>> {
+pub(super) fn find_equal_file(
+    view: &dyn View,
+    import: ImportId,
+    inode: &SourceInode,
+) -> Result<Option<(Inode, u64)>> {
     let row = SOURCE_INODES.get_row(view, &(import, inode.version.inode))?;
     let Some(row) = row.filter(|row| row.digest == compute_digest(inode)) else { return Ok(None) };
     Ok(find_inode(view, row.file)?.map(|file| (file, row.stored_bytes)))
 }
 
-/// Returns the path of the request's directory in the source, if that directory is in the request's import.
-fn check_request(view: &dyn View, request: &UpdateImport) -> Result<SourcePath> {
-    let record = load_unpublished_import(view, request.pass)?;
-    let mut ancestor = get_inode(view, request.directory)?;
-    require_condition(ancestor.is_directory(), FileError::NotDirectory)?;
-    while let Some((parent, _)) = ancestor.first_link {
-        ancestor = get_inode(view, parent)?;
+/// Returns the file that the source's inode `number` has last become, whatever its digest.
+pub(super) fn find_imported_inode(view: &dyn View, import: ImportId, number: u64) -> Result<Option<Inode>> {
+    let Some(row) = SOURCE_INODES.get_row(view, &(import, number))? else { return Ok(None) };
+    Ok(find_inode(view, row.file)?)
+}
+
+/// Returns whether `file` may have content that its source lacks.
+pub(crate) fn is_written(view: &dyn View, file: FileId) -> Result<bool> {
+    Ok(FILES.get_row(view, &file)?.is_some_and(|record| !record.is_unwritten_import()))
+}
+
+/// Compares the owner, the group, the mode and the extended attributes, which include the ACLs.
+pub(super) fn has_source_attributes(view: &dyn View, inode: &Inode, source: &SourceInode) -> Result<bool> {
+    let mut is_equal = (inode.uid, inode.gid, inode.mode)
+        == (source.uid, source.gid, source.mode & MODE_MASK)
+        && inode.extended_attribute_count as usize == source.extended_attributes.len();
+    for (name, value) in &source.extended_attributes {
+        is_equal = is_equal
+            && EXTENDED_ATTRIBUTES.get_row(view, &(inode.file, name.0.clone()))?.as_ref() == Some(value);
     }
-    require_condition(ancestor.file == request.pass.import, FileError::InvalidArgument)?;
+    Ok(is_equal)
+}
+
+/// For a file of an unpublished tree, the result is the ID of its import.
+pub(super) fn find_top_ancestor(view: &dyn View, mut file: FileId) -> Result<FileId> {
+    while let Some((parent, _)) = INODES.get_row(view, &file)?.and_then(|inode| inode.first_link) {
+        file = parent;
+    }
+    Ok(file)
+}
+
+/// Returns the path of the request's directory in the source, if that directory is in the request's import.
+pub(super) fn check_request(view: &dyn View, request: &UpdateImport) -> Result<SourcePath> {
+    let record = load_unpublished_import(view, request.pass)?;
+    require_condition(get_inode(view, request.directory)?.is_directory(), FileError::NotDirectory)?;
+    let import = find_top_ancestor(view, request.directory)?;
+    require_condition(import == request.pass.import, FileError::InvalidArgument)?;
     Ok(SourcePath { root: record.source, relative: request.path.clone() })
 }
 
-/// Returns what `request` has yet to change, and the response to it once that is nothing.
-pub(crate) fn compare_entries(
-    view: &dyn View,
-    request: &UpdateImport,
-) -> Result<(UpdateImport, UpdatedDirectory)> {
-    let (path, directory) = (check_request(view, request)?, request.directory);
-    let (mut entries, mut removed_names, mut response) =
-        (Vec::new(), Vec::new(), UpdatedDirectory::default());
-    for entry in &request.entries {
-        let file = find_entry(view, directory, &entry.name)?.map(|stored| stored.file);
-        let equal = find_equal_file(view, request.pass.import, &entry.inode)?;
-        let mut is_equal = equal.is_some_and(|(inode, stored_bytes)| {
-            Some(inode.file) == file
-                && (inode.access_time, stored_bytes) == (entry.access_time, entry.inode.stored_bytes)
-        });
-        if let Some(file) = file.filter(|_| is_equal && entry.inode.has_several_links) {
-            // The link in its record may have left the source without a change of the file.
-            let (record, path) = (FILES.get_row(view, &file)?, path.join_name(&entry.name));
-            is_equal = record
-                .as_ref()
-                .and_then(|record| record.get_imported_source())
-                .is_none_or(|source| source.path == path);
+/// Refuses a root other than that of the earlier passes, such as the mount point of an unmounted source.
+pub(super) fn check_source_root(view: &dyn View, request: &UpdateImport) -> Result<()> {
+    let import = request.pass.import;
+    for entry in request.entries.iter().filter(|_| request.directory == import) {
+        let number = entry.inode.version.inode;
+        if let Some(root) = find_entry(view, import, &entry.name)?
+            && find_imported_inode(view, import, number)?.is_none_or(|inode| inode.file != root.file)
+        {
+            return refuse_request(format!(
+                "the source has the inode number {number}, so it is not the directory that import {import} has read; mount that, or run `stripefs import --remove {import}`"
+            ));
         }
-        entries.extend((!is_equal).then(|| entry.clone()));
-        response.files.extend(file);
     }
-    for name in &request.removed_names {
-        removed_names.extend(find_entry(view, directory, name)?.map(|stored| stored.name));
-    }
-    if let Content::Directory { entry_count, .. } = get_inode(view, directory)?.content {
-        response.entry_count = entry_count;
-    }
-    Ok((
-        UpdateImport { pass: request.pass, directory, path: request.path.clone(), entries, removed_names },
-        response,
-    ))
+    Ok(())
 }
 
 /// Removes `entry` of `directory` and all below it, and takes each name from `budget`. Returns whether that has sufficed.
@@ -107,7 +115,7 @@ pub(super) fn remove_tree(
     budget: &mut usize,
     now: Timestamp,
 ) -> Result<bool> {
-    let mut stack = vec![(directory, entry)];
+    let (mut stack, is_current) = (vec![(directory, entry)], get_cluster_version(transaction)?.is_current());
     while let Some((directory, entry)) = stack.pop_if(|_| *budget > 0) {
         let mut inode = get_inode(transaction, entry.file)?;
         if inode.has_entries() {
@@ -115,6 +123,9 @@ pub(super) fn remove_tree(
             stack.push((directory, entry));
             stack.extend(children.into_iter().map(|child| (inode.file, child)));
             continue;
+        }
+        if is_current && is_written(transaction, inode.file)? {
+            return refuse_request(format!("file {} may have been written, so it is kept", inode.file));
         }
         *budget -= 1;
         remove_entry(transaction, (directory, entry.cookie), &mut inode, now)?;
@@ -163,6 +174,7 @@ struct DirectoryUpdate<'a> {
     directory: Inode,
     path: SourcePath,
     removal_budget: usize,
+    is_current: bool,
     now: Timestamp,
 }
 
@@ -184,6 +196,27 @@ impl DirectoryUpdate<'_> {
         Ok(inode)
     }
 
+    /// Returns `stored_file` if only the content of its source has changed. It keeps its ID, so that the restore of a
+    /// backup from before this pass finds its later writes under its name.
+    fn find_rewritten_file(
+        &self,
+        source: &SourceInode,
+        stored_file: Option<FileId>,
+    ) -> Result<Option<FileId>> {
+        let is_single_file = matches!(source.kind, NewFile::Regular { .. }) && !source.has_several_links;
+        if self.is_current
+            && is_single_file
+            && let Some(inode) = find_imported_inode(self.transaction, self.import, source.version.inode)?
+            && Some(inode.file) == stored_file
+            && inode.is_regular()
+            && inode.link_count == 1
+            && has_source_attributes(self.transaction, &inode, source)?
+        {
+            return Ok(stored_file);
+        }
+        Ok(None)
+    }
+
     /// Returns false if the command may remove no more.
     fn update_entry(
         &mut self,
@@ -198,20 +231,29 @@ impl DirectoryUpdate<'_> {
             None if is_directory => None,
             None => find_equal_file(self.transaction, self.import, source)?
                 .map(|(inode, _)| inode.file)
-                .filter(|file| source.has_several_links || Some(*file) == stored_file),
+                .filter(|file| source.has_several_links || Some(*file) == stored_file)
+                .or(self.find_rewritten_file(source, stored_file)?),
         };
         let is_linked = kept_inode.is_some() && kept_inode == stored_file;
         if !is_linked && !self.remove_name(name)? {
             return Ok(false);
         }
         // A removed directory may have had the file's only other link.
-        let mut inode = match kept_inode.map(|file| find_inode(self.transaction, file)).transpose()?.flatten()
-        {
+        let kept_inode = kept_inode.map(|file| find_inode(self.transaction, file)).transpose()?.flatten();
+        let is_written = match &kept_inode {
+            Some(inode) if self.is_current => is_written(self.transaction, inode.file)?,
+            _ => false,
+        };
+        let mut inode = match kept_inode {
             Some(inode) => inode,
             None => self.create_file(source)?,
         };
         if !is_linked {
             insert_entry(self.transaction, self.directory.file, name, &mut inode, self.now)?;
+        }
+        if is_written {
+            inode.save_inode(self.transaction);
+            return Ok(true);
         }
         let (file, is_regular) = (inode.file, inode.is_regular());
         copy_attributes(self.transaction, Inode { access_time: *access_time, ..inode }, source, self.now)?;
@@ -235,7 +277,12 @@ pub(super) fn update_entries(
     let (path, directory) =
         (check_request(transaction, request)?, get_inode(transaction, request.directory)?);
     let (import, modification_time) = (request.pass.import, directory.modification_time);
+    let is_current = get_cluster_version(transaction)?.is_current();
+    if is_current {
+        check_source_root(transaction, request)?;
+    }
     let mut update = DirectoryUpdate {
+        is_current,
         transaction,
         import,
         directory,
@@ -248,13 +295,7 @@ pub(super) fn update_entries(
         is_finished &= update.remove_name(name)?;
     }
     for entry in &request.entries {
-        is_finished &= update.update_entry(entry).map_err(|failure| match failure {
-            Failure::Refused(error) => {
-                let path = Name(update.path.join_name(&entry.name).relative);
-                MetadataError::InvalidRequest(format!("cannot import {path:?}: {error}")).into()
-            }
-            failure => failure,
-        })?;
+        is_finished &= update.update_entry(entry)?;
     }
     Inode { modification_time, ..get_inode(transaction, request.directory)? }.save_inode(transaction);
     Ok(is_finished)

@@ -3,14 +3,17 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{Transaction, View, encode_value};
-use stripefs_controller_state::record::tables::{FAILED_RESTORES, IMPORT_PROGRESS, IMPORTED_FILES};
+use stripefs_controller_state::record::tables::{FAILED_RESTORES, FILES, IMPORT_PROGRESS, IMPORTED_FILES};
 use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::import::{BeginImport, ImportId, ImportPass, ImportStatus, TREE_NAME, UpdateImport};
 use stripefs_protocol::metadata::{FileError, GetPaths, MetadataError, Name};
 
 use super::create::{allocate_inode, get_parent_of_new_name};
-use super::directory::{insert_entry, list_entries, remove_entry};
-use super::import_entries::{MAX_REMOVALS_PER_COMMAND, ROOT_USER, remove_tree, update_entries};
+use super::directory::{get_entry_at, insert_entry, list_entries, remove_entry};
+use super::import_comparison::has_written_file;
+use super::import_entries::{
+    MAX_REMOVALS_PER_COMMAND, ROOT_USER, find_top_ancestor, remove_tree, update_entries,
+};
 use super::inode::Content;
 use super::unlink::delete_inode;
 use super::{find_entry, find_inode, get_inode, get_path_suffix};
@@ -29,7 +32,7 @@ pub(crate) struct ImportRecord {
     pub parent: FileId,
     pub name: Name,
     /// Only the last pass changes or publishes the tree.
-    last_pass: u64,
+    pub last_pass: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,11 +48,11 @@ pub(crate) enum ImportChange {
     Sweep(ImportId),
 }
 
-fn refuse_request<T>(reason: String) -> Result<T> {
+pub(crate) fn refuse_request<T>(reason: String) -> Result<T> {
     Err(MetadataError::InvalidRequest(reason).into())
 }
 
-fn is_published(view: &dyn View, import: ImportId) -> Result<bool> {
+pub(crate) fn is_published(view: &dyn View, import: ImportId) -> Result<bool> {
     Ok(IMPORT_PROGRESS.get_row(view, &import)?.is_some_and(|progress| progress.published.is_some()))
 }
 
@@ -68,6 +71,31 @@ pub(super) fn load_unpublished_import(
         return refuse_request(format!("another command has continued or removed import {import}"));
     }
     Ok(record)
+}
+
+/// Returns whether the unpublished tree of `import` has a file that programs may have written.
+pub(crate) fn has_written_tree(view: &dyn View, import: ImportId) -> Result<bool> {
+    find_entry(view, import, &TREE_NAME.into())?.map_or(Ok(false), |root| has_written_file(view, &root))
+}
+
+fn join_path(parent: &[u8], name: &[u8]) -> Bytes {
+    [parent.strip_suffix(b"/").unwrap_or(parent), b"/", name].concat().into()
+}
+
+/// Returns the path that `file` gets at the publication, if it is in an unpublished tree. That is relative if the
+/// destination's directory is deleted.
+pub(crate) fn find_unpublished_path(view: &dyn View, mut file: FileId) -> Result<Option<Bytes>> {
+    let import = find_top_ancestor(view, file)?;
+    let Some(record) = IMPORTS.get_row(view, &import)? else { return Ok(None) };
+    let mut names = Vec::new();
+    while let Some(position) = get_inode(view, file)?.first_link.filter(|(parent, _)| *parent != import) {
+        names.push(get_entry_at(view, position)?.name.0);
+        file = position.0;
+    }
+    names.push(record.name.0);
+    names.reverse();
+    let parent = get_path_suffix(view, record.parent, usize::MAX)?.unwrap_or("...".into());
+    Ok(Some(join_path(&parent, &names.join(&b'/'))))
 }
 
 fn begin_import(transaction: &mut dyn Transaction, request: BeginImport, now: Timestamp) -> Result<ImportId> {
@@ -210,10 +238,27 @@ pub(crate) fn find_unswept_import(view: &dyn View) -> Result<Option<ImportId>> {
     Ok(None)
 }
 
+/// Returns false if the destination's name is absent, or has a file that is older or newer than the published tree.
+fn has_published_root(view: &dyn View, import: ImportId, record: &ImportRecord) -> Result<bool> {
+    match find_entry(view, record.parent, &record.name)? {
+        Some(entry) if entry.file > import => Ok(find_publication_time(view, entry.file)?.is_some()),
+        _ => Ok(false),
+    }
+}
+
+/// Returns the source of an import without a record. A metadata restore puts files of one that is newer than its backup
+/// into `lost+found`.
+fn find_unrecorded_source(view: &dyn View, import: ImportId) -> Result<Option<Bytes>> {
+    let Some(((_, file), ())) = IMPORTED_FILES.scan_rows(view, &import, None, 1)?.pop() else {
+        return Ok(None);
+    };
+    Ok(FILES.get_row(view, &file)?.and_then(|record| Some(record.get_imported_source()?.path.root.clone())))
+}
+
 pub(crate) fn list_imports(view: &dyn View) -> Result<Vec<ImportStatus>> {
     let failed_files = FAILED_RESTORES.scan_rows(view, &(), None, MAX_SCANNED_FAILURE_COUNT)?;
     let get_path = |file| get_path_suffix(view, file, GetPaths::LENGTH_LIMIT);
-    let describe_import = |(import, record): (ImportId, ImportRecord)| {
+    let describe_import = |import: ImportId, source: Bytes, record: Option<&ImportRecord>| {
         let (progress, mut failures) =
             (IMPORT_PROGRESS.get_row(view, &import)?.unwrap_or_default(), Vec::new());
         for (file, reason) in failed_files.iter().filter(|_| progress.remaining.file_count > 0) {
@@ -223,17 +268,34 @@ pub(crate) fn list_imports(view: &dyn View) -> Result<Vec<ImportStatus>> {
                 failures.push((*file, get_path(*file)?, reason.clone()));
             }
         }
-        let join_name = |parent: Bytes| {
-            [parent.strip_suffix(b"/").unwrap_or(&parent), b"/", &record.name.0].concat().into()
-        };
+        let (mut destination, mut published) = (None, progress.published);
+        match record {
+            None => published = published.or(Some(progress.remaining)),
+            Some(record) if published.is_some() && !has_published_root(view, import, record)? => {}
+            Some(record) => {
+                destination = get_path(record.parent)?.map(|parent| join_path(&parent, &record.name.0))
+            }
+        }
+        let pass = ImportPass { import, number: record.map_or(0, |record| record.last_pass) };
         Ok::<_, Failure>(ImportStatus {
-            pass: ImportPass { import, number: record.last_pass },
-            destination: get_path(record.parent)?.map(join_name),
-            source: record.source,
-            published: progress.published,
+            pass,
+            destination,
+            source,
+            published,
             remaining: progress.remaining,
             failures,
         })
     };
-    IMPORTS.scan_rows(view, &(), None, usize::MAX)?.into_iter().map(describe_import).collect()
+    let mut imports = Vec::new();
+    for (import, record) in IMPORTS.scan_rows(view, &(), None, usize::MAX)? {
+        imports.push(describe_import(import, record.source.clone(), Some(&record))?);
+    }
+    for (import, _) in IMPORT_PROGRESS.scan_rows(view, &(), None, usize::MAX)? {
+        if IMPORTS.get_row(view, &import)?.is_none()
+            && let Some(source) = find_unrecorded_source(view, import)?
+        {
+            imports.push(describe_import(import, source, None)?);
+        }
+    }
+    Ok(imports)
 }

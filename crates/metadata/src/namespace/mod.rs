@@ -10,6 +10,7 @@ mod create;
 pub(crate) mod directory;
 mod extended_attributes;
 mod find;
+pub(crate) mod import_comparison;
 pub(crate) mod import_entries;
 pub(crate) mod imports;
 pub(crate) mod inode;

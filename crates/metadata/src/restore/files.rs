@@ -10,6 +10,8 @@ use stripefs_protocol::inventory::InventoryEntry;
 
 use super::fragments::check_references;
 use crate::failure::Result;
+use crate::namespace::import_entries::is_written;
+use crate::namespace::imports::find_unpublished_path;
 use crate::namespace::lost_files::{LostAndFound, create_unnamed_file, delete_file, remove_privileges};
 use crate::namespace::trash::{find_trashed_inode, unpack_regular_file};
 use crate::namespace::{find_inode, get_path};
@@ -43,7 +45,7 @@ impl EvidenceRow {
 pub struct RestoredFile {
     pub file: FileId,
     pub outcome: FileOutcome,
-    /// One of its paths in the backup, if it no longer has that.
+    /// One of its paths in the backup, if it no longer has that. In a prepared import, the path after the publication.
     pub old_path: Option<Bytes>,
     /// Its path in `lost+found`, if it is there.
     pub new_path: Option<Bytes>,
@@ -132,12 +134,19 @@ impl FileRestorer {
         {
             return Ok(Some(restored));
         }
-        restored.old_path = get_path(transaction, file)?;
+        // The import may have been published since the backup.
+        let unpublished_path = find_unpublished_path(transaction, file)?;
+        let is_unpublished = unpublished_path.is_some();
+        restored.old_path = get_path(transaction, file)?.or(unpublished_path);
         if restored.outcome == FileOutcome::Deleted
             || (!is_new && !was_removed && restored.old_path.is_none())
         {
             delete_file(transaction, file, self.now)?;
             return Ok(restored.old_path.is_some().then_some(restored));
+        }
+        if is_unpublished && !is_written(transaction, file)? {
+            // It has nothing that the next pass would not create again.
+            return Ok(Some(restored));
         }
         // No program may take doubtful content for that of the old name.
         self.lost_and_found.move_file(

@@ -6,7 +6,10 @@ use stripefs_consensus::View;
 use stripefs_layout::MigrationId;
 use stripefs_protocol::Frame;
 use stripefs_protocol::backup::{ReadBackupPart, RecordExistingBackups, StoreBackup};
-use stripefs_protocol::import::{BeginImport, ListImports, PublishImport, RemoveImport, UpdateImport};
+use stripefs_protocol::import::{
+    BeginImport, ListImports, PublishImport, PublishRestoredImport, RemoveImport, UpdateImport,
+    UpdateImportEntries,
+};
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::verification::{ListSharedSlices, ListTargetReports, ReportTargets, VerifyCodewords};
 
@@ -15,7 +18,7 @@ use super::dispatch::encode_response;
 use super::pending_work::find_pending_work;
 use crate::failure::Result;
 use crate::namespace;
-use crate::namespace::imports::{ImportChange, list_imports};
+use crate::namespace::imports::list_imports;
 use crate::state::tables::get_counters;
 use crate::state::{Change, job_limits};
 
@@ -192,9 +195,15 @@ impl Leader {
             Request::PublishImport(request) => {
                 encode_response::<PublishImport>(self.publish_import(request).await?)
             }
-            Request::RemoveImport(RemoveImport { import }) => encode_response::<RemoveImport>(
-                self.commit_change(Change::Import(ImportChange::Remove(import))).await?,
-            ),
+            Request::UpdateImportEntries(UpdateImportEntries { update }) => {
+                encode_response::<UpdateImportEntries>(self.update_import_entries(update).await?)
+            }
+            Request::PublishRestoredImport(PublishRestoredImport { import }) => {
+                encode_response::<PublishRestoredImport>(self.publish_restored_import(import).await?)
+            }
+            Request::RemoveImport(RemoveImport { import }) => {
+                encode_response::<RemoveImport>(self.remove_import(import).await?)
+            }
             Request::ListImports(_) => {
                 encode_response::<ListImports>(self.read_applied_state(list_imports).await?)
             }

@@ -66,6 +66,8 @@ pub(super) struct Leader {
     pub quotas: Quotas,
     pub snapshots: Snapshots,
     pub removed_files: Mutex<RemovedFiles>,
+    /// The imports that are being removed, and whose trees were found to have no written file.
+    pub removable_imports: Mutex<BTreeSet<FileId>>,
     pub shared_sizes: SharedSizes,
     pub trash: Trash,
     pub access_times: AccessTimes,
@@ -245,6 +247,7 @@ impl Leader {
             lock_waiters: Mutex::default(),
             full_deadlock_search: Default::default(),
             barrier_pauses,
+            removable_imports: Mutex::default(),
             shared_sizes: SharedSizes::default(),
             truncate_gates: TruncateGates::default(),
             point_reads: PointReads::default(),

@@ -175,7 +175,7 @@ pub fn evaluate_health_checks(status: &ClusterStatus, target_reports: &[ReportTa
             failed_restores.map(|(file, error)| format!("file {file}: {}", escape_text(error))),
             data.failed_restore_count,
         ),
-        "make the object readable in the tier, and the restore continues; otherwise delete the file",
+        "make the object readable in the tier, or the source of the import on the storage servers, and the restore continues; otherwise delete the file",
     );
     add_check(
         Severity::Error,

@@ -21,7 +21,8 @@ use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, SetSlowdownBu
 use crate::backup::{BackupPart, ReadBackupPart, RecordExistingBackups, StoreBackup};
 use crate::define_requests;
 use crate::import::{
-    BeginImport, ImportStatus, ListImports, PublishImport, RemoveImport, UpdateImport, UpdatedDirectory,
+    BeginImport, ImportStatus, ListImports, PublishImport, PublishRestoredImport, RemoveImport, UpdateImport,
+    UpdateImportEntries, UpdatedDirectory, UpdatedImportEntries,
 };
 use crate::metadata::archive::*;
 use crate::storage::CopyPriority;
@@ -88,6 +89,8 @@ define_requests! {
         PreviewPolicy => PolicyPreview,
         GetRestoreRetention => Option<RestoreRetention>,
         EndRestoreRetention => (),
+        UpdateImportEntries => UpdatedImportEntries,
+        PublishRestoredImport => (),
     }
 }
 

@@ -18,6 +18,16 @@ pub const MAX_EXTENDED_ATTRIBUTE_SIZE: usize = 65_536;
 /// The extended attributes that hold POSIX access control lists, in the encoding of Linux.
 pub const ACCESS_ACL_ATTRIBUTE: &[u8] = b"system.posix_acl_access";
 pub const DEFAULT_ACL_ATTRIBUTE: &[u8] = b"system.posix_acl_default";
+/// SELinux labels a FUSE mount as a whole. After one refusal `ls -l` stops asking for each entry's label.
+const LABEL_ATTRIBUTE: &[u8] = b"security.selinux";
+
+/// Returns whether a mount stores and returns the extended attribute `name`.
+pub fn is_stored_attribute(name: &[u8]) -> bool {
+    let has_stored_prefix =
+        [&b"user."[..], b"trusted.", b"security."].iter().any(|prefix| name.starts_with(prefix));
+    has_stored_prefix && name != LABEL_ATTRIBUTE
+        || matches!(name, ACCESS_ACL_ATTRIBUTE | DEFAULT_ACL_ATTRIBUTE)
+}
 
 define_requests! {
     NamespaceRequest within MetadataRequest::Namespace, MetadataError {

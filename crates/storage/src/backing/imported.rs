@@ -43,7 +43,7 @@ async fn run_on_thread<T: Send + 'static>(node: &Node, access: impl FnOnce() -> 
 pub(crate) async fn probe_source(node: Arc<Node>, call: ProbeSource) -> Result<(), StorageError> {
     let (tree, path) =
         (node.options.source_tree.clone(), SourcePath { root: call.root, relative: "".into() });
-    let reason = match run_on_thread(&node, move || tree.describe_file(&path)).await {
+    let reason = match run_on_thread(&node, move || tree.open_directory(&path)?.describe_directory()).await {
         Ok(root) if root.inode.version.inode == call.inode => return Ok(()),
         Ok(root) => {
             format!("it has the inode number {} there instead of {}", root.inode.version.inode, call.inode)

@@ -1,6 +1,7 @@
 //! A cluster continues from a backup after all metadata disks were lost, and starts at new metadata addresses.
 
 mod archived_files;
+mod imports;
 mod membership;
 mod policies;
 mod repetition;

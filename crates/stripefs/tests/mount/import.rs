@@ -8,10 +8,12 @@ use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{CWD, FileType, SeekFrom, XattrFlags};
+use stripefs_client::{Client, ExtendedAttributeChange, User};
 use stripefs_protocol::metadata::{ACCESS_ACL_ATTRIBUTE, DEFAULT_ACL_ATTRIBUTE};
 
 use crate::acl::set_group_acl;
-use crate::fixture::{CommandRunner, assert_contains};
+use crate::fixture::{CommandRunner, assert_contains, wait_until};
+use crate::security::load_client_options;
 use crate::support::*;
 use crate::system_calls::get_errno;
 
@@ -97,13 +99,63 @@ fn a_changed_source_fails_reads_and_the_command() {
     fs::write(&path, "new").unwrap();
     assert_eq!(get_errno(fs::read(cluster.get_path(0, "new/file"))), libc::EIO);
     cluster.run_command("migration resume --all");
+    wait_until("the status has the reason", || {
+        cluster.query_json("import --status")["failures"].to_string().contains("has changed since the import")
+    });
     assert_contains(
         &cluster.run_failing_command(&format!("import {arguments}")),
         "has changed since the import",
     );
     fs::copy(&path, cluster.get_path(0, "new/file")).unwrap();
+    // As `cp -p` does.
+    File::open(cluster.get_path(0, "new/file"))
+        .unwrap()
+        .set_modified(fs::metadata(&path).unwrap().modified().unwrap())
+        .unwrap();
     cluster.wait_until_quiescent();
     assert_contains(&cluster.run_command(&format!("import {arguments}")), "can be retired");
     let other_source = format!("import {} stripefs:/new", source.path().parent().unwrap().display());
     assert_contains(&cluster.run_failing_command(&other_source), "exists");
+}
+
+#[test]
+fn a_repetition_confirms_only_a_destination_that_has_the_source() {
+    let (cluster, source) = (start_cluster(1), tempfile::tempdir().unwrap());
+    let (command, destination) =
+        (format!("import {} mnt/0/new", source.path().display()), cluster.get_path(0, "new"));
+    assert_contains(&cluster.run_failing_command(&command), "it is empty");
+    fs::create_dir(source.path().join("directory")).unwrap();
+    ["changed", "written"]
+        .into_iter()
+        .for_each(|name| fs::write(source.path().join("directory").join(name), "old").unwrap());
+    assert_contains(&cluster.run_command(&command), "can be retired");
+
+    fs::write(destination.join("directory/written"), "newer").unwrap();
+    let output = cluster.run_command(&command);
+    assert!(output.contains("1 names differ") && !output.contains("retired"), "{output}");
+    fs::write(source.path().join("directory/changed"), "new").unwrap();
+    assert_contains(&cluster.run_failing_command(&command), "directory/changed: it differs");
+    fs::remove_dir_all(destination.join("directory")).unwrap();
+    assert_contains(&cluster.run_failing_command(&command), "directory: the destination lacks it");
+    fs::remove_dir(&destination).unwrap();
+    assert_contains(&cluster.run_command(&command), "can be retired");
+    assert_eq!(fs::read_to_string(destination.join("directory/changed")).unwrap(), "new");
+}
+
+/// Release 0.5.0 has imported such labels.
+#[test]
+fn a_stored_security_label_is_not_listed() {
+    let directory = SharedDirectory::create();
+    let options = load_client_options(directory.cluster.get_directory());
+    let store_label = async {
+        let (client, user) =
+            (Client::connect(&options).await?, User { uid: 0, gid: 0, supplementary_groups: Vec::new() });
+        let (file, label) = (
+            client.resolve_path(&user, &directory.name).await?,
+            ExtendedAttributeChange::Set("label".into()),
+        );
+        client.set_extended_attribute(&user, file, b"security.selinux", label).await
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(store_label).unwrap();
+    assert_eq!(rustix::fs::listxattr(directory.cluster.get_path(0, &directory.name), &mut [0; 1024]), Ok(0));
 }

@@ -9,10 +9,11 @@ use stripefs_layout::MIB;
 use stripefs_metadata::MetadataOptions;
 use stripefs_protocol::import::*;
 use stripefs_protocol::metadata::{
-    AddPolicy, ArchiveAction, MetadataError, PauseMigrations, PolicyAction, PolicyRule, Residency,
+    AddPolicy, ArchiveAction, MetadataError, PauseMigrations, PolicyAction, PolicyRule, QuotaSubject,
+    Residency, SetQuota,
 };
 use stripefs_runtime::Runtime;
-use stripefs_source_tree::{Description, MemoryTree, SourceTree};
+use stripefs_source_tree::{Description, MemoryTree, OpenDirectory, OpenFile, SourceTree};
 
 use crate::fixture::*;
 use crate::trash;
@@ -254,6 +255,7 @@ async fn a_later_pass_or_a_removal_ends_a_pass() {
 #[tokio::test(start_paused = true)]
 async fn the_publication_recalls_a_cached_absence_and_replaces_no_name() {
     let fixture = Fixture::start().await;
+    fixture.source.write_file("file", Vec::new());
     let (pass, mount) = (fixture.begin_pass().await, fixture.cluster.start_mount().0);
     fixture.importer.run_pass(pass).await.unwrap();
     mount.create_path(ROOT, "/new", 0o755, NewFile::Directory).await.unwrap();
@@ -366,8 +368,9 @@ async fn hard_links_stay_one_file_if_its_block_count_changes_during_the_pass() {
     fixture.source.link_file("first", "second");
     let pass = fixture.begin_pass().await;
     fixture.importer.run_pass(pass).await.unwrap();
-    let path = SourcePath { root: "/old".into(), relative: "second".into() };
-    let Description { inode, access_time, .. } = fixture.source.describe_file(&path).unwrap();
+    let root =
+        fixture.source.open_directory(&SourcePath { root: "/old".into(), relative: Bytes::new() }).unwrap();
+    let Description { inode, access_time, .. } = root.describe_entry(&b"second"[..].into()).unwrap();
     let inode = SourceInode { stored_bytes: 5, ..inode };
     let entries = vec![SourceEntry { name: b"second"[..].into(), inode, access_time }];
     let directory = fixture.client.look_up_name(ROOT, pass.import, TREE_NAME).await.unwrap().file;
@@ -375,4 +378,167 @@ async fn hard_links_stay_one_file_if_its_block_count_changes_during_the_pass() {
     assert_eq!(fixture.administration.call(request).await.unwrap().changed_count, 1);
     fixture.administration.call(PublishImport { pass }).await.unwrap();
     assert_eq!(fixture.client.stat_path(ROOT, "/new/first").await.unwrap().link_count, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_directory_that_returns_to_its_name_gets_its_own_attributes_again() {
+    let fixture = Fixture::start().await;
+    let source = &fixture.source;
+    for (path, uid, label) in [("owner", 1001, "a"), ("attribute", 0, "b")] {
+        source.create_file(path, NewFile::Directory);
+        source.change_file(path, |file| {
+            (file.inode.uid, file.inode.extended_attributes) =
+                (uid, vec![(b"user.label"[..].into(), label.into())])
+        });
+    }
+    fixture.prepare_import().await;
+    for path in ["owner", "attribute"] {
+        // The pass does not reach a path whose parent is absent.
+        source.rename_tree(path, &format!("outside/{path}"));
+        source.create_file(path, NewFile::Directory);
+        source.change_file(path, |file| {
+            file.inode.extended_attributes = vec![(b"user.label"[..].into(), "a".into())]
+        });
+    }
+    fixture.prepare_import().await;
+    ["owner", "attribute"].into_iter().for_each(|path| source.rename_tree(&format!("outside/{path}"), path));
+    fixture.publish_import().await;
+    assert_eq!(fixture.client.stat_path(ROOT, "/new/owner").await.unwrap().uid, 1001);
+    let directory = fixture.client.resolve_path(ROOT, "/new/attribute").await.unwrap();
+    assert_eq!(fixture.client.get_extended_attribute(ROOT, directory, b"user.label").await.unwrap(), "b");
+}
+
+/// Exchanges `public` with `private/secret` after the description of the former, and before its listing.
+#[derive(Debug)]
+struct ExchangingTree(MemoryTree);
+
+impl SourceTree for ExchangingTree {
+    fn open_directory(&self, path: &SourcePath) -> std::io::Result<Box<dyn OpenDirectory>> {
+        if path.relative == "public" {
+            self.0.rename_tree("private/secret", "public");
+        }
+        self.0.open_directory(path)
+    }
+
+    fn open_file(&self, path: &SourcePath) -> std::io::Result<Box<dyn OpenFile>> {
+        self.0.open_file(path)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_directory_that_is_replaced_during_a_pass_is_not_listed() {
+    let fixture = Fixture::start().await;
+    ["public", "private/secret"]
+        .into_iter()
+        .for_each(|path| fixture.source.create_file(path, NewFile::Directory));
+    fixture.source.write_file("private/secret/file", vec![1]);
+    let (runtime, tree) =
+        (Runtime::new(fixture.cluster.environment.clone()), ExchangingTree(fixture.source.clone()));
+    let importer = Importer::new(runtime, fixture.administration.clone(), Arc::new(tree), "/old".into());
+    let report = importer.run_pass(fixture.begin_pass().await).await.unwrap();
+    assert_eq!((report.failures.count, report.failures.first_paths[0].0.to_str()), (1, Some("/old/public")));
+    assert_eq!(fixture.get_status().await.remaining.file_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unmounted_source_or_an_unreadable_name_removes_nothing() {
+    let fixture = Fixture::start().await;
+    ["first", "second"].into_iter().for_each(|path| fixture.source.write_file(path, vec![1]));
+    fixture.prepare_import().await;
+    let (pass, mount_source) = (fixture.begin_pass().await, fixture.source.unmount_tree());
+    let error = fixture.importer.run_pass(pass).await.unwrap_err().to_string();
+    assert!(error.contains("it is empty"), "{error}");
+    fixture.source.write_file("covered", vec![2]);
+    let error = fixture.importer.run_pass(pass).await.unwrap_err().to_string();
+    assert!(error.contains("is not the directory that import"), "{error}");
+    mount_source();
+    fixture.source.set_unreadable_path(Some("first"));
+    assert_eq!(fixture.prepare_import().await.failures.count, 1);
+    fixture.source.set_unreadable_path(None);
+    assert_eq!(fixture.publish_import().await.changed_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_beyond_a_limit_are_listed_and_fail_no_other() {
+    let fixture = Fixture::start().await;
+    ["attributes", "huge", "valid"].into_iter().for_each(|path| fixture.source.write_file(path, vec![1]));
+    let create_attribute = |index| (format!("user.{index:03}").as_bytes().into(), Bytes::new());
+    fixture.source.change_file("attributes", |file| {
+        file.inode.extended_attributes = (0..300).map(create_attribute).collect()
+    });
+    fixture.source.change_file("huge", |file| file.inode.version.size = 1 << 62);
+    let failures = fixture.prepare_import().await.failures.first_paths;
+    assert_eq!(
+        Vec::from_iter(failures.iter().map(|(path, _)| path.to_str().unwrap())),
+        ["/old/attributes", "/old/huge"]
+    );
+    assert!(failures[0].1.contains("256"), "{failures:?}");
+    assert_eq!(fixture.get_status().await.remaining.file_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_security_label_is_counted_and_skipped() {
+    let fixture = Fixture::start().await;
+    fixture.source.write_file("file", Vec::new());
+    let [kept, label] = [&b"security.other"[..], b"security.selinux"].map(|name| (name.into(), Bytes::new()));
+    fixture
+        .source
+        .change_file("file", |file| file.inode.extended_attributes = vec![kept.clone(), label.clone()]);
+    assert_eq!(fixture.publish_import().await.skipped_attributes, [(label.0, 1)].into());
+    let file = fixture.client.resolve_path(ROOT, "/new/file").await.unwrap();
+    assert_eq!(fixture.client.list_extended_attributes(ROOT, file).await.unwrap(), [kept.0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_published_tree_is_charged_to_the_quota_above_it() {
+    let fixture = Fixture::start().await;
+    let subject = QuotaSubject::Tree(FileId::ROOT);
+    let build_call = |id| SetQuota { id, subject, limit_bytes: None, limit_file_count: Some(4) };
+    fixture.administration.call_with_id(build_call).await.unwrap();
+    sleep_seconds(10).await;
+    fixture.source.create_file("directory", NewFile::Directory);
+    ["directory/first", "directory/second"]
+        .into_iter()
+        .for_each(|path| fixture.source.write_file(path, vec![1]));
+    fixture.publish_import().await;
+    sleep_seconds(10).await;
+    let result = fixture.client.create_path(ROOT, "/new/directory/third", 0o755, NewFile::Directory).await;
+    assert_eq!(result.unwrap_err().get_errno(), libc::EDQUOT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_destination_is_not_shown_as_that_of_the_import() {
+    let fixture = Fixture::start().await;
+    fixture.source.write_file("file", Vec::new());
+    fixture.publish_import().await;
+    assert_eq!(fixture.get_status().await.destination.unwrap(), "/new");
+    fixture.client.rename_path(ROOT, "/new", "/moved", RenameMode::Replace).await.unwrap();
+    fixture.client.create_path(ROOT, "/new", 0o755, NewFile::Directory).await.unwrap();
+    assert_eq!(fixture.get_status().await.destination, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bind_mount_is_listed_and_not_entered() {
+    let fixture = Fixture::start().await;
+    fixture.source.create_file("inputs", NewFile::Directory);
+    fixture.source.write_file("inputs/foreign", vec![1]);
+    fixture.source.add_bind_mount("inputs");
+    assert_eq!(fixture.prepare_import().await.failures.first_paths[0].0.to_str(), Some("/old/inputs"));
+    assert_eq!(fixture.get_status().await.remaining.file_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_file_does_not_count_as_written() {
+    let fixture = Fixture::start().await;
+    ["extended", "removed"].into_iter().for_each(|path| fixture.source.write_file(path, Vec::new()));
+    fixture.source.write_file("emptied", vec![1]);
+    fixture.prepare_import().await;
+    fixture.source.write_file("extended", vec![2]);
+    fixture.source.write_file("emptied", Vec::new());
+    fixture.source.remove_tree("removed");
+    assert_eq!(fixture.publish_import().await.written_paths.count, 0);
+    assert_eq!(fixture.list_names("/new").await, ["emptied", "extended"]);
+    assert_eq!(fixture.read_file("extended").await.unwrap(), [(2, 1)]);
+    assert_eq!(fixture.read_file("emptied").await.unwrap(), []);
+    assert_eq!(fixture.get_status().await.published.unwrap().file_count, 1);
 }

@@ -12,10 +12,12 @@ use serde_json::json;
 use stripefs_cli_common::connection::{ClusterSelector, retry_query};
 use stripefs_cli_common::location::{FileAccess, Location};
 use stripefs_client::Administration;
-use stripefs_import::{ImportError, Importer, PassReport};
+use stripefs_import::{ImportError, Importer, PassReport, PathList};
 use stripefs_layout::FileId;
-use stripefs_protocol::import::{ImportId, ImportStatus, ListImports, PublishImport, RemoveImport};
-use stripefs_protocol::metadata::Name;
+use stripefs_protocol::import::{
+    ImportId, ImportStatus, ImportTotals, ListImports, PublishImport, PublishRestoredImport, RemoveImport,
+};
+use stripefs_protocol::metadata::{ListQuotas, Name, QuotaSubject};
 use stripefs_runtime::Runtime;
 use stripefs_source_tree::PosixTree;
 use stripefs_terminal::output::{
@@ -31,7 +33,8 @@ const TIME_GRANULARITY: Duration = Duration::from_millis(1100);
 /// Make a tree of another file system usable once its names are in, and copy its data in the background
 ///
 /// Every storage server needs SOURCE at the same path, and nothing may change it until the import has finished.
-/// Repeat the command to resume it. Ctrl-C during the fill stops only the wait.
+/// Repeat the command to resume it. Once DESTINATION exists, a repetition copies no later change of SOURCE, and fails
+/// if it finds one. Ctrl-C during the fill stops only the wait.
 #[derive(Args)]
 #[command(after_help = "Examples:
   stripefs import --prepare /lustre/project /mnt/scratch/project
@@ -39,7 +42,7 @@ const TIME_GRANULARITY: Duration = Duration::from_millis(1100);
   stripefs import --status")]
 pub struct ImportArguments {
     /// A directory
-    #[arg(required_unless_present_any = ["status", "remove"], requires = "destination")]
+    #[arg(required_unless_present_any = ["status", "remove", "publish"], requires = "destination")]
     source: Option<PathBuf>,
     /// The new directory: a path under a mount, or stripefs:/PATH
     destination: Option<OsString>,
@@ -58,6 +61,9 @@ pub struct ImportArguments {
     /// Delete a prepared import, or forget a finished one
     #[arg(long, value_name = "ID", conflicts_with_all = ["source", "status"])]
     remove: Option<u64>,
+    /// Create DESTINATION without reading SOURCE, if a metadata restore has made an import prepared again
+    #[arg(long, value_name = "ID", conflicts_with_all = ["source", "status", "remove"])]
+    publish: Option<u64>,
 }
 
 /// Returns the directory and the name of `destination`.
@@ -124,11 +130,19 @@ async fn print_imports(administration: &Administration, prints_json: bool) -> Re
     Ok(())
 }
 
-/// Repeats the pass after an outage of the metadata service.
-async fn read_names(importer: &Importer, status: &ImportStatus) -> Result<PassReport> {
-    let (progress, start_time) =
-        (create_progress_bar("reading names", ProgressUnit::Percent, 0), Instant::now());
-    let pass = retry_query(async || match importer.run_pass(status.pass).await {
+fn print_paths(list: &PathList) {
+    for (path, reason) in &list.first_paths {
+        print_diagnostic(format_args!("stripefs: {}: {reason}", escape_path(path)));
+    }
+}
+
+/// Repeats `walk_source` after an outage of the metadata service.
+async fn read_names(
+    importer: &Importer,
+    walk_source: impl AsyncFn() -> Result<PassReport, ImportError>,
+) -> Result<PassReport> {
+    let progress = create_progress_bar("reading names", ProgressUnit::Percent, 0);
+    let pass = retry_query(async || match walk_source().await {
         Err(ImportError::Cluster(error)) => Err(error),
         result => Ok(result),
     });
@@ -145,9 +159,14 @@ async fn read_names(importer: &Importer, status: &ImportStatus) -> Result<PassRe
             "stripefs: skipped the unsupported extended attribute {name:?} of {count} files"
         ));
     }
-    for (path, reason) in &report.first_failures {
-        print_diagnostic(format_args!("stripefs: {}: {reason}", escape_path(path)));
-    }
+    print_paths(&report.written_paths);
+    print_paths(&report.failures);
+    Ok(report)
+}
+
+async fn run_pass(importer: &Importer, status: &ImportStatus) -> Result<PassReport> {
+    let start_time = Instant::now();
+    let report = read_names(importer, async || importer.run_pass(status.pass).await).await?;
     let PassReport { name_count, changed_count, .. } = report;
     print_line(format_args!(
         "read {name_count} names in {}, with {changed_count} differences",
@@ -156,7 +175,18 @@ async fn read_names(importer: &Importer, status: &ImportStatus) -> Result<PassRe
     Ok(report)
 }
 
-async fn wait_for_fills(administration: &Administration, import: ImportId) -> Result<()> {
+/// Until the end of the count, writes in the published tree escape the quotas of the directories above it.
+async fn wait_for_quotas(administration: &Administration) -> Result<()> {
+    while retry_query(async || administration.call(ListQuotas { subject: Some(QuotaSubject::User(0)) }).await)
+        .await?
+        .is_counting
+    {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn wait_for_fills(administration: &Administration, import: ImportId) -> Result<ImportTotals> {
     let progress = create_progress_bar("filling", ProgressUnit::Bytes, 0);
     loop {
         let imports = retry_query(async || administration.call(ListImports).await).await?;
@@ -164,12 +194,7 @@ async fn wait_for_fills(administration: &Administration, import: ImportId) -> Re
             imports.iter().find(|status| status.pass.import == import).context("the import was removed")?;
         let (total, remaining) = (status.published.unwrap_or_default(), status.remaining);
         if status.is_finished() {
-            drop(progress);
-            let (size, source) = (format_size(total.bytes), escape_text(&status.source));
-            return print_line(format_args!(
-                "filled {} files with {size}; take a metadata backup, and then {source} can be retired",
-                total.file_count
-            ));
+            return Ok(total);
         } else if !status.failures.is_empty() {
             drop(progress);
             print_failures(status);
@@ -186,19 +211,28 @@ async fn wait_for_fills(administration: &Administration, import: ImportId) -> Re
 }
 
 impl ImportArguments {
+    async fn run_without_source(&self, administration: &Administration) -> Result<()> {
+        let Some(import) = self.remove.or(self.publish).map(FileId) else {
+            return print_imports(administration, self.json).await;
+        };
+        let imports = administration.call(ListImports).await?;
+        let status = imports.iter().find(|status| status.pass.import == import);
+        let status = status.with_context(|| format!("import {import} does not exist"))?;
+        if self.publish.is_some() {
+            retry_query(async || administration.call(PublishRestoredImport { import }).await).await?;
+            wait_for_quotas(administration).await?;
+            return print_line(format_args!(
+                "published import {import} with the names of the metadata backup; `stripefs import --status` shows what still needs {}",
+                escape_text(&status.source)
+            ));
+        }
+        while !retry_query(async || administration.call(RemoveImport { import }).await).await? {}
+        Ok(())
+    }
+
     pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let Some((source, destination)) = self.source.as_ref().zip(self.destination.clone()) else {
-            let administration = selector.connect_administration().await?;
-            let Some(import) = self.remove.map(FileId) else {
-                return print_imports(&administration, self.json).await;
-            };
-            let imports = administration.call(ListImports).await?;
-            ensure!(
-                imports.iter().any(|status| status.pass.import == import),
-                "import {import} does not exist"
-            );
-            while !retry_query(async || administration.call(RemoveImport { import }).await).await? {}
-            return Ok(());
+            return self.run_without_source(&selector.connect_administration().await?).await;
         };
         let source = source.canonicalize().with_context(|| escape_path(source))?;
         let destination_text = escape_path(Path::new(&destination));
@@ -210,25 +244,54 @@ impl ImportArguments {
             (Runtime::from_tokio(tokio::runtime::Handle::current()), source.into_os_string().into_vec());
         let importer = Importer::new(runtime, administration.clone(), Arc::new(PosixTree), root.into());
         let status = importer
-            .begin_pass(parent, name)
+            .begin_pass(parent, name.clone())
             .await
             .with_context(|| format!("cannot import to {destination_text}"))?;
         let import = status.pass.import;
-        if status.published.is_none() {
-            let failure_count = read_names(&importer, &status).await?.failure_count;
+        let waits_for_fills = !self.detach && !self.prepare;
+        let report = if status.published.is_none() {
+            let report = run_pass(&importer, &status).await?;
             if self.prepare {
                 return print_line(format_args!(
                     "prepared import {import}; stop all changes of the source, and repeat the command without --prepare"
                 ));
             }
             ensure!(
-                failure_count == 0,
-                "{failure_count} names could not be read, so import {import} stays unpublished; repeat the command"
+                report.failures.count == 0,
+                "{} names could not be read, so import {import} stays unpublished; repeat the command",
+                report.failures.count
             );
             tokio::time::sleep(TIME_GRANULARITY).await;
             retry_query(async || administration.call(PublishImport { pass: status.pass }).await).await?;
-        }
+            report
+        } else {
+            let compare = async || importer.compare_destination(parent, name.clone()).await;
+            let report = read_names(&importer, compare).await?;
+            if report.failures.count > 0 {
+                print_failures(&status);
+                bail!(
+                    "import {import} was published earlier, and copies no later change: {destination_text} lacks {} names of the source, or their current state; `stripefs import --status` shows its fills, and a new import needs a destination that does not exist",
+                    report.failures.count
+                );
+            }
+            report
+        };
+        wait_for_quotas(&administration).await?;
         print_line(format_args!("{destination_text} is usable (import {import})"))?;
-        if self.detach || self.prepare { Ok(()) } else { wait_for_fills(&administration, import).await }
+        if !waits_for_fills {
+            return Ok(());
+        }
+        let (total, source) = (wait_for_fills(&administration, import).await?, escape_text(&status.source));
+        let advice = match report.written_paths.count {
+            0 => format!("take a metadata backup, and then {source} can be retired"),
+            count => format!(
+                "{count} names differ from {source}, because programs may have written them in the destination"
+            ),
+        };
+        print_line(format_args!(
+            "filled {} files with {}; {advice}",
+            total.file_count,
+            format_size(total.bytes)
+        ))
     }
 }
