@@ -38,3 +38,4 @@ each heartbeat's changed replicas in the metadata. Neither was built.
 ## Checks
 
 `no_rollback_of_all_disks_gives_old_bytes` rolls all disks back to points of a history with writes, seals, a truncate, a migration and a restripe, and accepts only the newest content or an error.
+It fails if any generation counts as sufficient.

@@ -20,6 +20,7 @@ use super::index::cache::ReplicaCache;
 use super::index::ledger::{IndexChanges, Ledger};
 use super::label::LabelFile;
 use super::log::batch::WATERMARK_NAME;
+use super::log::device_windows::DeviceWindows;
 use super::log::pipeline::Pipeline;
 use super::log::read_history::ReadHistory;
 use super::log::recovery::{remove_unreadable_watermark, remove_unused_segments, replay_log};
@@ -108,6 +109,7 @@ pub(super) struct Engine {
     pub reclamation: Mutex<Reclamation>,
     pub read_epoch: ReadEpoch,
     pub read_history: ReadHistory,
+    pub device_windows: DeviceWindows,
     pub scheduler: DiskScheduler,
     pub damage: DamageLog,
     pub monitor: Arc<CallMonitor>,
@@ -206,6 +208,7 @@ impl Engine {
             monitor,
             overwrites: Mutex::default(),
             read_history: ReadHistory::default(),
+            device_windows: DeviceWindows::default(),
             scheduler: DiskScheduler::new(segment_bytes),
             has_read: AtomicBool::new(false),
             seek_count: AtomicU64::new(0),

@@ -10,8 +10,8 @@ use super::calibration::MIN_SLOW_FLUSH_DURATION;
 use super::log::blob::{Blob, BlobReader};
 use super::log::segment_reader::SegmentReader;
 use super::scheduler::{ReadMode, SegmentRange, WINDOW_BYTES};
-use crate::StoreError;
 use crate::extent_map::Run;
+use crate::{DiskCosts, StoreError};
 
 /// A smaller request is probably a random one. It starts no read-ahead, and no sample of the disk's speed.
 const MIN_LARGE_READ_BYTES: u64 = 32 << 10;
@@ -102,6 +102,9 @@ impl<'a> RunReader<'a> {
     pub fn for_verification(engine: &'a Engine) -> Self {
         let mut reader = Self::new(engine, false);
         reader.blobs.0.bypasses_cache = true;
+        let is_hard_disk =
+            engine.scheduler.is_seek_bound() || engine.get_disk_costs() != DiskCosts::default();
+        reader.blobs.0.windows = is_hard_disk.then_some(&engine.device_windows);
         reader
     }
 
@@ -147,7 +150,14 @@ impl<'a> RunReader<'a> {
                 reader.prefetch_parts(iter::once(part));
             }
         }
-        self.blobs.append_run(run, blob, buffer)
+        let buffer_length = buffer.len();
+        let result = self.blobs.append_run(run, blob, buffer);
+        // A window may be older than the blob.
+        if result.is_err() && self.blobs.0.windows.take().is_some() {
+            buffer.truncate(buffer_length);
+            return self.blobs.append_run(run, blob, buffer);
+        }
+        result
     }
 }
 

@@ -4,6 +4,7 @@ pub(super) mod batch;
 pub(super) mod blob;
 mod change_queue;
 pub mod checksums;
+pub mod device_windows;
 mod flush;
 pub(super) mod pipeline;
 pub(super) mod read_history;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rustix::io::Errno;
 
+use super::device_windows::DeviceWindows;
 use super::read_history::ReadHistory;
 use super::segments::get_segment_name;
 use crate::disk::damage::{DamageLog, is_transient_error};
@@ -29,6 +30,8 @@ pub struct SegmentReader<'a> {
     pub is_buffered: bool,
     /// All reads come from the device. The kernel first writes the dirty pages of their ranges.
     pub bypasses_cache: bool,
+    /// Serves those reads, if it can.
+    pub windows: Option<&'a DeviceWindows>,
     /// Zeros have replaced some bytes. The disk may still have them.
     pub has_failed_read: bool,
 }
@@ -63,6 +66,7 @@ impl<'a> SegmentReader<'a> {
             min_direct_bytes: MIN_DIRECT_READ_BYTES,
             is_buffered: false,
             bypasses_cache: false,
+            windows: None,
             has_failed_read: false,
         }
     }
@@ -147,6 +151,16 @@ impl<'a> SegmentReader<'a> {
                 result => result,
             }
         };
+        let read_window = |window: Range<u64>| {
+            let (length, mut bytes) =
+                (window.end.min(file.get_length().ok()?).checked_sub(window.start)?, Vec::new());
+            read_uncached(window.start, length as usize, &mut bytes).ok().map(|()| bytes)
+        };
+        if let Some(windows) = self.windows.filter(|_| !self.damage.has_unreadable_page(segment))
+            && windows.read_into(segment, &offsets, buffer, read_window)
+        {
+            return Ok(());
+        }
         let read_range = |offset, length, buffer: &mut Vec<u8>| {
             let is_large = length as u64 >= self.min_direct_bytes;
             // Read-ahead and large folios would reach a bad sector from intact pages.

@@ -102,10 +102,14 @@ fn a_write_back_error_of_the_last_process_does_not_keep_the_target_from_opening(
 #[test]
 fn a_verification_finds_an_unreadable_sector_whose_page_is_cached() {
     // The sector has data, or checksums that are read separately.
-    for (start, distance) in [(0, 20_000), ((2 << 20) - 40_000, -1)] {
+    let cases = [(0, 20_000), ((2 << 20) - 40_000, -1)];
+    for ((start, distance), costs) in
+        cases.into_iter().flat_map(|case| [(case, DiskCosts::default()), (case, HARD_DISK_COSTS)])
+    {
         let (disk, store) = create_store(0);
         write_range(&store, REPLICA, 1, 0..2 << 20);
         let (name, offset) = find_record(&disk, 1);
+        *store.engine.disk_costs.lock() = costs;
         let sector = offset.strict_add_signed(distance);
         let mut state = disk.lock_state();
         (state.unreadable_range, state.caches_unreadable_range) = (Some((name, sector..sector + 1)), true);
@@ -116,6 +120,27 @@ fn a_verification_finds_an_unreadable_sector_whose_page_is_cached() {
         assert!(read(ReadSource::Cache).is_ok());
         assert!(matches!(read(ReadSource::Device), Err(StoreError::Corrupt { .. })), "start={start}");
     }
+}
+
+#[test]
+fn the_verification_of_a_hard_disk_reads_ahead_and_accepts_later_writes() {
+    let (disk, store) = create_store(0);
+    write_range(&store, REPLICA, 1, 0..100);
+    // The next batches overwrite these zeros, as in a recycled segment.
+    disk.open_directory().create_file(&find_record(&disk, 1).0).unwrap().set_length(1 << 20).unwrap();
+    (2..=4).for_each(|sequence| write_range(&store, REPLICA, sequence, sequence * 100..sequence * 100 + 100));
+    let count_extents = || {
+        *store.engine.disk_costs.lock() = HARD_DISK_COSTS;
+        let versions = VersionSet::from_prefix(Sequence(9));
+        let result = store.read_extents_from(ReadSource::Device, REPLICA, &versions, 0..1000, u64::MAX);
+        *store.engine.disk_costs.lock() = DiskCosts::default();
+        result.unwrap().0.len()
+    };
+    let read_count = disk.lock_state().direct_read_count;
+    assert_eq!(count_extents(), 4);
+    assert!(disk.lock_state().direct_read_count - read_count < 4);
+    write_range(&store, REPLICA, 5, 500..600);
+    assert_eq!(count_extents(), 5);
 }
 
 /// Returns a store whose first record is in a sealed segment that gives `error`.
