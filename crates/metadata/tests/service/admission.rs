@@ -80,8 +80,8 @@ async fn a_deposed_leader_with_a_frozen_clock_answers_no_read() {
 
 #[test]
 fn a_command_of_an_unknown_schema_version_is_refused() {
-    let error = MemoryView::default().apply_command(&MetadataStateMachine, &[6, 0]).unwrap_err();
-    assert!(error.to_string().contains("schema version 6 is not supported"));
+    let error = MemoryView::default().apply_command(&MetadataStateMachine, &[7, 0]).unwrap_err();
+    assert!(error.to_string().contains("schema version 7 is not supported"));
 }
 
 #[tokio::test(start_paused = true)]

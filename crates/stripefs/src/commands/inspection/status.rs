@@ -237,7 +237,8 @@ impl Overview {
         if let Some(count @ 1..) = data.damaged_file_count.checked_sub(MAX_LISTED_FILE_COUNT as u64) {
             lines.push(format!("  and {count} more; see `stripefs status --list-files`"));
         }
-        let oldest = self.find_oldest_unverified_data();
+        // The upgrade's line takes its place on the screen.
+        let oldest = self.find_oldest_unverified_data().filter(|_| self.upgrade_step.is_none());
         lines.extend(
             oldest.map(|data| format!("scrub: the oldest unverified data is on {}", data.format_text())),
         );
