@@ -68,6 +68,8 @@ pub struct Options {
     pub is_overloaded: bool,
     /// Loses and restores the metadata, instead of the usual rounds.
     pub restores_metadata: bool,
+    /// Restores a backup that precedes the publication of an import, instead of the usual rounds.
+    pub restores_import: bool,
 }
 
 /// Runs one seed on the current thread.
@@ -82,8 +84,11 @@ fn run_seed_until_cancelled(seed: u64, options: Options, is_cancelled: &AtomicBo
     let _subscriber =
         options.prints_trace.then(|| tracing::subscriber::set_default(create_trace_subscriber(&executor)));
     let result = catch_unwind(AssertUnwindSafe(|| {
-        let start_scenario =
-            if options.restores_metadata { restore::start_scenario } else { scenario::start_scenario };
+        let start_scenario = if options.restores_metadata || options.restores_import {
+            restore::start_scenario
+        } else {
+            scenario::start_scenario
+        };
         start_scenario(&executor, &recorder, options);
         executor
             .run_until(|| recorder.is_finished() || is_cancelled.load(Ordering::Relaxed))

@@ -42,6 +42,9 @@ struct Arguments {
     /// Loses the metadata, restores backups, and compares every file with a model
     #[arg(long, conflicts_with_all = ["fault", "fill", "overload"])]
     restore: bool,
+    /// Restores a backup that precedes the publication of an import, and then repeats or removes that import
+    #[arg(long, conflicts_with_all = ["fault", "fill", "overload", "restore"])]
+    restore_import: bool,
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
@@ -62,6 +65,7 @@ fn main() -> ExitCode {
         fills_cluster: arguments.fill,
         is_overloaded: arguments.overload,
         restores_metadata: arguments.restore,
+        restores_import: arguments.restore_import,
     };
     let (start, seed_count) = (Instant::now(), seeds.end - seeds.start);
     let (mut failure_count, mut simulated_time, mut slowest_call) =

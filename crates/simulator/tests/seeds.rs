@@ -89,6 +89,29 @@ fn every_restore_of_the_metadata_matches_the_model() {
 }
 
 #[test]
+fn no_file_of_a_restored_import_disappears_or_reverts() {
+    let (mut failures, mut event_kinds) = (Vec::new(), BTreeSet::new());
+    run_seeds(0..100, Options { restores_import: true, ..Options::default() }, |report| {
+        failures.extend(report.result.err().map(|violation| format!("seed {}: {violation}", report.seed)));
+        event_kinds.extend(report.counters.into_keys());
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    let events = [
+        "Kept",
+        "Doubtful",
+        "Undeleted",
+        "UnmountedPass",
+        "UnreadablePass",
+        "Removal",
+        "PublicationWithoutPass",
+    ];
+    for kind in events.map(|event| format!("restored import {event}")) {
+        assert!(event_kinds.contains(&kind), "no seed had the event {kind:?}");
+    }
+}
+
+#[test]
 fn a_restore_that_skips_the_tier_or_the_indexes_reports_a_file_wrongly() {
     for defect in [Defect::SkipTierListing, Defect::SkipIndexListing] {
         let options = Options { restores_metadata: true, ..Options::default() };

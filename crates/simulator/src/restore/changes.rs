@@ -76,6 +76,19 @@ pub(super) async fn unlink_path(client: &Client, path: &[u8]) -> Result<(), Erro
     client.unlink_file(&ROOT_USER, parent, last_name).await
 }
 
+pub(super) async fn run_archive_action(
+    client: &Client,
+    id: FileId,
+    action: ArchiveAction,
+) -> Result<(), Error> {
+    let administration = client.get_administration();
+    let ids = vec![administration.start_archive_action(id, action, None).await?];
+    for _ in 0..4 {
+        administration.call(GetMigrations { ids: ids.clone(), waits: true }).await?;
+    }
+    Ok(())
+}
+
 pub(super) struct Writer {
     pub cluster: Arc<Cluster>,
     pub client: Arc<Client>,
@@ -125,10 +138,10 @@ impl Writer {
                     .await
                     .map(drop)
             }
-            Change::Archive => self.run_archive_action(id, ArchiveAction::Archive).await,
+            Change::Archive => run_archive_action(&self.client, id, ArchiveAction::Archive).await,
             Change::Release => {
-                self.run_archive_action(id, ArchiveAction::Archive).await?;
-                self.run_archive_action(id, ArchiveAction::Release).await
+                run_archive_action(&self.client, id, ArchiveAction::Archive).await?;
+                run_archive_action(&self.client, id, ArchiveAction::Release).await
             }
             Change::Unlink => {
                 let name = self.file.lock().name.clone();
@@ -141,15 +154,6 @@ impl Writer {
                 Ok(())
             }
         }
-    }
-
-    async fn run_archive_action(&self, id: FileId, action: ArchiveAction) -> Result<(), Error> {
-        let administration = self.client.get_administration();
-        let ids = vec![administration.start_archive_action(id, action, None).await?];
-        for _ in 0..4 {
-            administration.call(GetMigrations { ids: ids.clone(), waits: true }).await?;
-        }
-        Ok(())
     }
 
     /// Writes `count` adjacent ranges of `length` bytes at once.

@@ -2,6 +2,7 @@
 //! servers or the tier, restores a backup, and compares every file with its model.
 
 mod changes;
+mod import;
 mod model;
 mod procedure;
 
@@ -43,7 +44,11 @@ pub(crate) fn start_scenario(executor: &Arc<Executor>, recorder: &Arc<Recorder>,
     let (files, backups, removed_names) = Default::default();
     let mut scenario = Scenario { cluster, client, files, backups, removed_names };
     process.spawn_task(async move {
-        let result = scenario.run_rounds().await;
+        let result = if options.restores_import {
+            scenario.run_import_round().await
+        } else {
+            scenario.run_rounds().await
+        };
         scenario.cluster.recorder.finish_run(result);
     });
 }
@@ -184,19 +189,32 @@ impl Scenario {
         Ok(())
     }
 
+    fn draw_server_indexes(&self, count: usize) -> BTreeSet<usize> {
+        let mut indexes = BTreeSet::new();
+        while indexes.len() < count {
+            indexes.insert(self.cluster.get_random().draw_number(0..self.cluster.storage_count));
+        }
+        indexes
+    }
+
+    fn list_server_names(&self, indexes: &BTreeSet<usize>) -> BTreeSet<String> {
+        indexes.iter().map(|index| self.cluster.machines.lock()[*index].name.clone()).collect()
+    }
+
+    fn restart_client(&mut self) {
+        self.client = Arc::new(self.cluster.start_client(Host::Administrator, WaitPolicy::Forever));
+    }
+
     /// Returns the indexes of the lost servers.
     async fn restore_and_check(&mut self, backup: &Backup, loss: Loss) -> Result<BTreeSet<usize>, Violation> {
-        let (cluster, mut lost_indexes) = (self.cluster.clone(), BTreeSet::new());
-        while lost_indexes.len() < loss.server_count {
-            lost_indexes.insert(cluster.get_random().draw_number(0..cluster.storage_count));
-        }
-        let lost = lost_indexes.iter().map(|index| cluster.machines.lock()[*index].name.clone()).collect();
+        let (cluster, lost_indexes) = (self.cluster.clone(), self.draw_server_indexes(loss.server_count));
+        let lost = self.list_server_names(&lost_indexes);
         tracing::warn!(?loss, ?lost_indexes, "restoring {}", backup.id);
         let absent = AbsentServers { lost, removed: self.removed_names.clone() };
         let restored_files = cluster.restore_metadata(backup.clone(), absent, loss.has_lost_tier).await?;
         let outcomes = BTreeMap::from_iter(restored_files.iter().map(|(id, file)| (*id, file.outcome)));
         tracing::warn!(?outcomes, "restored");
-        self.client = Arc::new(cluster.start_client(Host::Administrator, WaitPolicy::Forever));
+        self.restart_client();
         // A lost server can hide that a replica is stale: see `stale_replica_revives_unlinked_file`.
         if loss.server_count == 0 {
             self.check_unlinked_files(backup, &outcomes, loss).await?;
