@@ -53,3 +53,17 @@ ACL does not, because the restore would give its new bytes the old permissions.
 
 A quarter of the simulator's rounds import a tree during their faults, and change the source of one file after the publication. `--defect hide-source-change` shows that the
 checker fails. The harness has the scenario `import`.
+
+`--restore-import` combines an import with releases, the trash and a metadata restore. Each fix was removed in turn, for 100 seeds:
+
+| Removed | Failed seeds |
+|---|--:|
+| No file counts as written | 72 |
+| Only a file with objects does | 38 |
+| The restore's path for a prepared file | 29 |
+| The omission of a name whose file is in `lost+found` | 24 |
+| The root's inode number | 12 |
+| The leader's check before a removal; apply still refuses after the finalization | 1 |
+
+The first predicate for written files required a backing, which an empty file lacks, so a pass kept each empty file whose source had changed. A test on real processes showed
+that. The simulator had not, because it imported no changing empty file. It now does.
