@@ -88,6 +88,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Pending frees are counted in bytes](pending-frees.md)
 - [Quotas, ACLs and `find`](quotas.md)
 - [The trash](trash.md)
+- [Reasons for an eviction from the trash](trash-evictions.md)
+- [What `undelete` of a directory returns](undelete-removals.md)
 - [Access times and policies](policies.md)
 - [Archive, release and restore](archive.md)
 - [Import](import.md)

@@ -1,23 +1,26 @@
 //! The calls of `trash` and `undelete`, for both kinds of [`Location`].
 
-use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::time::Duration;
 
 use anyhow::Result;
-use stripefs_client::{FileKind, Name, TrashPage, TrashQuery, get_current_user};
+use stripefs_client::{FileKind, Name, TrashQuery, get_current_user};
 use stripefs_fuse::control;
 use stripefs_layout::FileId;
+use stripefs_protocol::metadata::RemovalPage;
 
 use crate::location::{FailureCounter, FileAccess, Location, run_on_path};
 
 impl FileAccess {
-    pub async fn list_trash(&self, directory: &Location, query: TrashQuery) -> Result<TrashPage> {
+    pub async fn list_removals(&self, directory: &Location, query: TrashQuery) -> Result<RemovalPage> {
         match directory {
-            Location::Mounted(path) => run_on_path(path, move |path| control::list_trash(path, query)).await,
+            Location::Mounted(path) => {
+                run_on_path(path, move |path| control::list_removals(path, query)).await
+            }
             Location::InCluster(path) => {
                 let directory = self.resolve_path(path).await?;
-                Ok(self.get_client().await?.list_trash(&get_current_user(), directory, query).await?)
+                Ok(self.get_client().await?.list_removals(&get_current_user(), directory, query).await?)
             }
         }
     }
@@ -34,14 +37,21 @@ impl FileAccess {
         }
     }
 
-    pub async fn discard_trash(&self, directory: &Location, files: Vec<FileId>) -> Result<()> {
+    pub async fn discard_trash(
+        &self,
+        directory: &Location,
+        files: Vec<FileId>,
+        listing_time: Duration,
+    ) -> Result<()> {
         match directory {
             Location::Mounted(path) => {
-                run_on_path(path, move |path| control::discard_trash(path, &files)).await
+                run_on_path(path, move |path| control::discard_listed_trash(path, &files, listing_time)).await
             }
-            Location::InCluster(_) => {
-                Ok(self.get_client().await?.discard_trash(&get_current_user(), files).await?)
-            }
+            Location::InCluster(_) => Ok(self
+                .get_client()
+                .await?
+                .discard_listed_trash(&get_current_user(), files, listing_time)
+                .await?),
         }
     }
 
@@ -63,8 +73,29 @@ impl FileAccess {
         result.or_else(|error| if FailureCounter::is_missing_file(&error) { Ok(false) } else { Err(error) })
     }
 
+    /// A slash at the end follows a link, as it does in a system call.
+    pub async fn is_symbolic_link(&self, location: &Location) -> Result<bool> {
+        let path = match location {
+            Location::InCluster(path) => path,
+            Location::Mounted(path) => {
+                return run_on_path(path, |path| {
+                    fs::symlink_metadata(path).map(|metadata| metadata.is_symlink())
+                })
+                .await;
+            }
+        };
+        let name = path
+            .file_name()
+            .map(OsStrExt::as_bytes)
+            .filter(|name| path.as_os_str().as_bytes().ends_with(name));
+        let Some((parent, name)) = path.parent().zip(name) else { return Ok(false) };
+        let parent = self.resolve_path(parent).await?;
+        Ok(self.get_client().await?.look_up_inexact(&get_current_user(), parent, name).await?.kind
+            == FileKind::SymbolicLink)
+    }
+
     /// Follows no symbolic link.
-    pub async fn list_subdirectories(&self, directory: &Location) -> Result<Vec<Location>> {
+    pub async fn list_subdirectories(&self, directory: &Location) -> Result<Vec<Name>> {
         let path = match directory {
             Location::InCluster(path) => path,
             Location::Mounted(path) => {
@@ -72,7 +103,9 @@ impl FileAccess {
                     let mut children = Vec::new();
                     for entry in fs::read_dir(path)? {
                         let entry = entry?;
-                        children.extend(entry.file_type()?.is_dir().then(|| Location::Mounted(entry.path())));
+                        children.extend(
+                            entry.file_type()?.is_dir().then(|| Name::from(entry.file_name().as_bytes())),
+                        );
                     }
                     Ok::<_, std::io::Error>(children)
                 })
@@ -82,6 +115,6 @@ impl FileAccess {
         let directory = self.resolve_path(path).await?;
         let entries = self.get_client().await?.list_directory(&get_current_user(), directory, false).await?;
         let entries = entries.iter().filter(|entry| entry.kind == FileKind::Directory);
-        Ok(entries.map(|entry| Location::InCluster(path.join(OsStr::from_bytes(&entry.name.0)))).collect())
+        Ok(entries.map(|entry| entry.name.clone()).collect())
     }
 }

@@ -193,40 +193,41 @@ impl Client {
 
     /// Removes an entry that is not a directory. Open handles on any client keep working.
     pub async fn unlink_file(&self, user: &User, parent: FileId, name: &[u8]) -> Result<()> {
-        self.remove_entry(user, parent, name, false, None).await
+        self.remove_entry(user, parent, name, false, None, Some(self.get_remover())).await
     }
 
     /// Removes an empty directory.
     pub async fn remove_directory(&self, user: &User, parent: FileId, name: &[u8]) -> Result<()> {
-        self.remove_entry(user, parent, name, true, None).await
+        self.remove_entry(user, parent, name, true, None, Some(self.get_remover())).await
     }
 
-    /// Like [`Self::remove_directory`], but fails with `StaleHandle` if `directory` would still exist afterwards.
+    fn get_remover(&self) -> Remover {
+        Remover {
+            process: stripefs_protocol::compute_checksum(&self.context.id.0.to_le_bytes()).into(),
+            is_directory_open: false,
+        }
+    }
+
+    /// Removes an entry on behalf of the process `remover`. Fails with `StaleHandle` if `expected_directory` would still
+    /// exist afterwards.
     #[doc(hidden)]
-    pub async fn remove_expected_directory(
-        &self,
-        user: &User,
-        parent: FileId,
-        name: &[u8],
-        directory: Option<FileId>,
-    ) -> Result<()> {
-        self.remove_entry(user, parent, name, true, directory).await
-    }
-
-    async fn remove_entry(
+    pub async fn remove_entry(
         &self,
         user: &User,
         parent: FileId,
         name: &[u8],
         is_directory: bool,
         expected_directory: Option<FileId>,
+        remover: Option<Remover>,
     ) -> Result<()> {
         self.trace_file_call("remove_entry", parent, async {
             let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Unlink, parent);
             let request = Unlink { id, user: user.clone(), parent, name: name.into(), is_directory };
-            let change = match expected_directory {
-                Some(directory) => NamespaceChange::RemoveDirectory(request, directory),
-                None => NamespaceChange::Unlink(request),
+            let remover = remover.filter(|_| self.context.get_cluster_version().is_current());
+            let change = match (remover, expected_directory) {
+                (Some(remover), _) => NamespaceChange::RemoveEntry(request, expected_directory, remover),
+                (None, Some(directory)) => NamespaceChange::RemoveDirectory(request, directory),
+                (None, None) => NamespaceChange::Unlink(request),
             };
             self.context.change_leased_files(change).await.map(drop)
         })

@@ -58,12 +58,16 @@ pub trait LayoutLocks: Send + Sync + 'static {
 /// Returns a file's owner, its mode without an ACL, and its inode's change time, which only the namespace can read.
 pub type OwnerLookup = fn(&dyn View, FileId) -> Result<Option<(FileOwner, u16, Timestamp)>, StoreError>;
 
+/// Returns whether a file is in the trash, and so has no name.
+pub type TrashLookup = fn(&dyn View, FileId) -> Result<bool, StoreError>;
+
 pub struct Controller {
     pub(crate) runtime: Runtime,
     pub(crate) transport: Arc<dyn Transport>,
     pub(crate) store: Arc<dyn ReplicatedStore>,
     pub(crate) locks: Arc<dyn LayoutLocks>,
     pub(crate) get_owner: OwnerLookup,
+    pub(crate) is_in_trash: TrashLookup,
     pub(crate) capability_key: CapabilityKey,
     pub(crate) options: ControllerOptions,
     /// A copy of the stored row, which may lag behind it.
@@ -123,7 +127,7 @@ impl Controller {
         transport: Arc<dyn Transport>,
         store: Arc<dyn ReplicatedStore>,
         locks: Arc<dyn LayoutLocks>,
-        get_owner: OwnerLookup,
+        (get_owner, is_in_trash): (OwnerLookup, TrashLookup),
         capability_key: CapabilityKey,
         options: ControllerOptions,
     ) -> Result<Arc<Self>, StoreError> {
@@ -136,6 +140,7 @@ impl Controller {
             store,
             locks,
             get_owner,
+            is_in_trash,
             capability_key,
             cluster: RwLock::new(
                 ClusterMap::new(options.repair_grace_period)

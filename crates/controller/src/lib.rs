@@ -30,8 +30,9 @@ mod verification;
 
 pub use barrier_check::BarrierCause;
 pub use barrier_pause::compute_barrier_pause;
-pub use controller::{Controller, LayoutLocks, OwnerLookup};
+pub use controller::{Controller, LayoutLocks, OwnerLookup, TrashLookup};
 pub use options::ControllerOptions;
 #[cfg(feature = "fault-injection")]
 pub use options::RollbackDefect;
+pub use requests::trash::TrashCharge;
 pub use stripefs_planning::groups::CodingPolicy;

@@ -14,8 +14,10 @@
 //! | `system.stripefs.find.HEX` | the [`FoundEntry`] list for the filter and cursor that `HEX` encodes, without pages | |
 //! | `system.stripefs.search.HEX` | the same with a [`FilterExtension`] | |
 //! | `system.stripefs.trash.HEX` | the [`TrashPage`] for the query that `HEX` encodes, without pages | |
+//! | `system.stripefs.removals.HEX` | the same as a [`RemovalPage`] | |
 //! | `system.stripefs.undelete.0` | | the files to recover in this directory, with their names |
 //! | `system.stripefs.discard.0` | | the files to delete from the trash |
+//! | `system.stripefs.empty.0` | | the same, with the service time of their listing |
 //!
 //! Each value is a format version byte and then postcard data. A report can exceed the kernel's limit of
 //! 64 KiB, so it is read in pages that each carry the length and the checksum of the whole.
@@ -32,7 +34,7 @@ use stripefs_layout::StripingError;
 use stripefs_protocol::compute_checksum;
 use stripefs_protocol::metadata::{
     ArchiveState, FileFilter, FilterExtension, FoundEntry, JobReport, MAX_NAME_LENGTH, Name, QuotaReport,
-    SearchCursor, TrashPage, TrashQuery,
+    RemovalPage, SearchCursor, TrashPage, TrashQuery,
 };
 
 /// Changes with the encoding of any type in a value.
@@ -46,6 +48,8 @@ const JOB_PREFIX: &str = "system.stripefs.job.";
 const FIND_PREFIX: &str = "system.stripefs.find.";
 const SEARCH_PREFIX: &str = "system.stripefs.search.";
 const TRASH_PREFIX: &str = "system.stripefs.trash.";
+const REMOVALS_PREFIX: &str = "system.stripefs.removals.";
+const EMPTY_PREFIX: &str = "system.stripefs.empty.";
 const UNDELETE_PREFIX: &str = "system.stripefs.undelete.";
 const DISCARD_PREFIX: &str = "system.stripefs.discard.";
 /// The mount answers these two without any server. The first has [`crate::MountOptions::format_fixed_options`] as text.
@@ -174,8 +178,20 @@ pub fn find_files(
 
 /// Returns one page of the trash of the directory `path`.
 pub fn list_trash(path: &Path, query: TrashQuery) -> Result<TrashPage, ControlError> {
+    query_trash(path, TRASH_PREFIX, query)
+}
+
+/// Like [`list_trash`], with what the mount knows of each removal.
+pub fn list_removals(path: &Path, query: TrashQuery) -> Result<RemovalPage, ControlError> {
+    match query_trash(path, REMOVALS_PREFIX, query) {
+        Err(ControlError::OutdatedMount) => list_trash(path, query).map(Into::into),
+        result => result,
+    }
+}
+
+fn query_trash<T: DeserializeOwned>(path: &Path, prefix: &str, query: TrashQuery) -> Result<T, ControlError> {
     let to_format_error = || ControlError::UnknownFormat(path.into());
-    let name = encode_query(TRASH_PREFIX, &query).ok_or_else(to_format_error)?;
+    let name = encode_query(prefix, &query).ok_or_else(to_format_error)?;
     decode_value(&read_new_attribute(path, &name)?).ok_or_else(to_format_error)
 }
 
@@ -184,9 +200,20 @@ pub fn undelete_files(path: &Path, entries: &[(FileId, Name)]) -> Result<(), Con
     write_value(path, UNDELETE_PREFIX, &entries)
 }
 
-/// Deletes those of `files` from the trash that the caller owns. `path` selects the mount.
-pub fn discard_trash(path: &Path, files: &[FileId]) -> Result<(), ControlError> {
-    write_value(path, DISCARD_PREFIX, &files)
+/// Deletes those of `files` from the trash that the caller owns, unless they were removed again after the service time
+/// `listing_time`. `path` selects the mount.
+pub fn discard_listed_trash(
+    path: &Path,
+    files: &[FileId],
+    listing_time: std::time::Duration,
+) -> Result<(), ControlError> {
+    match write_value(path, EMPTY_PREFIX, &(files, listing_time)) {
+        // A mount of the previous release lacks the attribute.
+        Err(ControlError::Io { error, .. }) if error.raw_os_error() == Some(libc::EOPNOTSUPP) => {
+            write_value(path, DISCARD_PREFIX, &files)
+        }
+        result => result,
+    }
 }
 
 /// Returns the name of the attribute that answers `query`, unless it would be too long.
@@ -276,6 +303,8 @@ pub(crate) enum VirtualAttribute {
     Trash(TrashQuery),
     Undelete,
     Discard,
+    Removals(TrashQuery),
+    Empty,
 }
 
 impl VirtualAttribute {
@@ -291,6 +320,8 @@ impl VirtualAttribute {
             .or_else(|| name.strip_prefix(JOB_PREFIX)?.parse().ok().map(Self::Job))
             .or_else(|| parse_index(UNDELETE_PREFIX).map(|_| Self::Undelete))
             .or_else(|| parse_index(DISCARD_PREFIX).map(|_| Self::Discard))
+            .or_else(|| parse_index(EMPTY_PREFIX).map(|_| Self::Empty))
+            .or_else(|| decode_query(name.strip_prefix(REMOVALS_PREFIX)?).map(Self::Removals))
             .or_else(|| decode_query(name.strip_prefix(TRASH_PREFIX)?).map(Self::Trash))
             .or_else(|| {
                 decode_query(name.strip_prefix(FIND_PREFIX)?).map(|(filter, cursor)| Self::Find {
@@ -358,6 +389,7 @@ mod tests {
             .add_root::<TrashQuery>("trash query")
             .add_root::<TrashPage>("trash page")
             .add_root::<FilterExtension>("search extension")
+            .add_root::<RemovalPage>("removal page")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/control.schema"));
     }
 

@@ -227,14 +227,14 @@ impl Filesystem for Dispatcher {
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
         run_limited!(self, request, reply, |file_system, caller| {
-            file_system.client.unlink_file(&caller.get_user(), to_file_id(parent), &name).await.map_err(to_errno)
+            file_system.remove_entry(caller, to_file_id(parent), &name, false).await
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
         run_limited!(self, request, reply, |file_system, caller| {
-            file_system.remove_directory(caller, to_file_id(parent), &name).await
+            file_system.remove_entry(caller, to_file_id(parent), &name, true).await
         });
     }
 

@@ -21,7 +21,9 @@ mod state;
 #[cfg(feature = "synthetic")]
 pub mod synthetic;
 
-pub use options::{BackupSchedule, DEFAULT_TRASH_RETENTION, LeaseDefect, MetadataOptions, RootDirectory};
+pub use options::{
+    BackupSchedule, DEFAULT_TRASH_RETENTION, LeaseDefect, MetadataOptions, RootDirectory, TrashDefect,
+};
 pub use service::MetadataService;
 pub use state::MetadataStateMachine;
 pub use stripefs_controller::ControllerOptions;

@@ -86,6 +86,7 @@ fn check_namespace_request(request: &NamespaceRequest) -> Result {
         NamespaceRequest::Lookup(Lookup { name, .. })
         | NamespaceRequest::Link(Link { name, .. })
         | NamespaceRequest::Unlink(Unlink { name, .. })
+        | NamespaceRequest::RemoveEntry(RemoveEntry(Unlink { name, .. }, ..))
         | NamespaceRequest::RemoveDirectory(RemoveDirectory(Unlink { name, .. }, _))
         | NamespaceRequest::GetExtendedAttribute(GetExtendedAttribute { name, .. }) => check_name(name),
         NamespaceRequest::Rename(request)
@@ -97,7 +98,8 @@ fn check_namespace_request(request: &NamespaceRequest) -> Result {
             check_limit("entry count", entries.len(), MAX_TRASH_BATCH_SIZE)?;
             entries.iter().try_for_each(|(_, name)| check_name(name))
         }
-        NamespaceRequest::DiscardTrash(request) => {
+        NamespaceRequest::DiscardTrash(request)
+        | NamespaceRequest::DiscardListedTrash(DiscardListedTrash(request, _)) => {
             check_limit("file count", request.files.len(), MAX_TRASH_BATCH_SIZE)
         }
         NamespaceRequest::FindFiles(request)

@@ -23,6 +23,16 @@ pub struct MetadataOptions {
     pub trash_retention: Option<std::time::Duration>,
     /// Has no effect without the feature `fault-injection`.
     pub lease_defect: Option<LeaseDefect>,
+    /// Has no effect without the feature `fault-injection`.
+    pub trash_defect: Option<TrashDefect>,
+}
+
+/// A wrong reason for an eviction. It tests the checkers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TrashDefect {
+    UseOwnRetention,
+    ExpireNonEmptyDirectory,
+    EvictDamagedFile,
 }
 
 /// A wait for leases to omit, which breaks a guarantee. It tests the checkers.
@@ -53,4 +63,10 @@ pub struct BackupSchedule {
     pub retained_count: u32,
     /// As in the cluster's credentials.
     pub cluster_id: String,
+}
+
+impl MetadataOptions {
+    pub(crate) fn get_trash_retention(&self) -> std::time::Duration {
+        self.trash_retention.unwrap_or(DEFAULT_TRASH_RETENTION)
+    }
 }

@@ -25,5 +25,6 @@ pub mod shards;
 pub mod space;
 #[cfg(test)]
 mod tests;
+pub mod trash_eviction;
 pub mod trust;
 pub mod width;

@@ -2,10 +2,12 @@
 
 use stripefs_controller_state::command::shard::ShardMove;
 use stripefs_controller_state::migration::begin::Move;
-use stripefs_controller_state::record::MigrationIntent;
+use stripefs_controller_state::record::{FileRecord, MigrationIntent};
 use stripefs_layout::TargetId;
 
 use crate::cluster::ClusterMap;
+use crate::object_sizes::ObjectSizes;
+use crate::space::Reservations;
 
 #[derive(Clone, Debug, Default)]
 pub struct MovePlan {
@@ -20,6 +22,30 @@ pub struct MovePlan {
 impl MovePlan {
     pub fn has_moves(&self) -> bool {
         !(self.moves.is_empty() && self.shard_moves.is_empty())
+    }
+}
+
+impl ObjectSizes {
+    pub fn reserve_move(&self, reservations: &mut Reservations, record: &FileRecord, planned: &Move) {
+        let Some(object) = record.find_object(planned.object) else { return };
+        let required_bytes = self.get_required_bytes(record, object);
+        reservations.add_unwritten_bytes(planned.destination, required_bytes);
+        if let Some(source) = object.find_replica(planned.source) {
+            reservations.add_releasable_bytes(source.target, required_bytes);
+        }
+    }
+
+    pub fn reserve_shard_move(
+        &self,
+        reservations: &mut Reservations,
+        record: &FileRecord,
+        planned: &ShardMove,
+    ) {
+        if let Some((group, shard)) = record.find_shard(planned.shard) {
+            let required_bytes = self.get_shard_bytes(record, group, shard);
+            reservations.add_unwritten_bytes(planned.destination, required_bytes);
+            reservations.add_releasable_bytes(shard.location.target, required_bytes);
+        }
     }
 }
 

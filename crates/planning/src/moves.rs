@@ -118,7 +118,7 @@ pub fn plan_moves(
                 let has_free_space = load.has_free_space(cluster, target, required_bytes)
                     && (cluster.is_same_pool(source.target, target)
                         || cluster.has_spare_bytes(target, incoming_bytes.saturating_add(required_bytes)));
-                if is_suitable && !has_free_space && cluster.expects_release(target) {
+                if is_suitable && !has_free_space && cluster.has_pending_release(target) {
                     awaits_space.set(true);
                 }
                 (is_suitable && has_free_space).then_some((

@@ -94,7 +94,7 @@ pub fn plan_recode(
         ));
     }
     let create_blocker = |target, reason| {
-        if cluster.expects_release(target) {
+        if cluster.has_pending_release(target) {
             RestripeBlocker::AwaitsSpace
         } else {
             RestripeBlocker::Abort(reason)

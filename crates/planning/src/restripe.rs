@@ -28,6 +28,12 @@ pub enum RestripeBlocker {
     Abort(String),
 }
 
+impl RestripeBlocker {
+    pub fn into_abort_reason(self) -> Option<String> {
+        if let Self::Abort(reason) = self { Some(reason) } else { None }
+    }
+}
+
 /// Where a fill stores its data.
 #[derive(Debug, Default)]
 pub struct FillPlan {
@@ -224,12 +230,12 @@ pub fn plan_restripe(
             let reason = format!(
                 "the new objects need {required_bytes} bytes on target {target}, which has {limit_bytes}"
             );
-            return Err(if cluster.expects_release(target) { AwaitsSpace } else { Abort(reason) });
+            return Err(if cluster.has_pending_release(target) { AwaitsSpace } else { Abort(reason) });
         }
     }
     if let Some(target) = cluster.find_pool_shortage(planned, plan.headroom_use) {
         let reason = "the new objects do not fit in their pool without its headroom";
-        return Err(if cluster.expects_release(target) { AwaitsSpace } else { Abort(reason.into()) });
+        return Err(if cluster.has_pending_release(target) { AwaitsSpace } else { Abort(reason.into()) });
     }
     Ok((striping, plan))
 }

@@ -106,7 +106,7 @@ impl<'a> ShardPlanner<'a> {
             let has_free_space = self.load.has_free_space(cluster, target, required_bytes)
                 && (cluster.is_same_pool(current, target)
                     || cluster.has_spare_bytes(target, self.incoming_bytes.saturating_add(required_bytes)));
-            awaits_space.set(awaits_space.get() || (!has_free_space && cluster.expects_release(target)));
+            awaits_space.set(awaits_space.get() || (!has_free_space && cluster.has_pending_release(target)));
             let is_busy = cluster.busy_targets.contains_target(target);
             has_free_space.then(|| (!is_source, self.load.get_counts(cluster, target), is_busy))
         });

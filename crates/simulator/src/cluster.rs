@@ -16,6 +16,7 @@ use stripefs_engine::{MemoryStore, Store};
 use stripefs_layout::MIB;
 use stripefs_metadata::{
     ControllerOptions, LeaseDefect, MetadataOptions, MetadataService, MetadataStateMachine, RollbackDefect,
+    TrashDefect,
 };
 use stripefs_planning::cluster::SpaceDefect;
 use stripefs_protocol::archive::TierLocation;
@@ -68,6 +69,8 @@ pub(crate) struct Cluster {
     pub hidden_disk_end: Mutex<crate::platform::Time>,
     /// Since the cluster was last fully redundant.
     pub has_omitted_disk: std::sync::atomic::AtomicBool,
+    /// Only then may the trash lack the space for a small file.
+    pub has_had_full_disk: std::sync::atomic::AtomicBool,
     pub machines: Mutex<Vec<StorageMachine>>,
     /// The host and the disks of each running clone, by the index of its original.
     pub clones: Mutex<FxHashMap<usize, (Host, StorageMachine)>>,
@@ -116,6 +119,7 @@ impl Cluster {
             hidden_disk_count: 0.into(),
             hidden_disk_end: Mutex::default(),
             has_omitted_disk: false.into(),
+            has_had_full_disk: false.into(),
             client_count: random.draw_number(2..=4),
             client_processes: Mutex::default(),
             clones: Mutex::default(),
@@ -233,7 +237,14 @@ impl Cluster {
             controller: self.controller_options.clone(),
             lease_defect,
             starts_unfinalized: self.starts_unfinalized,
-            trash_retention: Some(self.get_trash_retention()),
+            // The longest one must apply, whichever replica leads.
+            trash_retention: Some(self.get_trash_retention() * (index as u32 % 3) / 2),
+            trash_defect: match self.defect {
+                Some(Defect::UseOwnRetention) => Some(TrashDefect::UseOwnRetention),
+                Some(Defect::ExpireNonEmptyDirectory) => Some(TrashDefect::ExpireNonEmptyDirectory),
+                Some(Defect::EvictDamagedFile) => Some(TrashDefect::EvictDamagedFile),
+                _ => None,
+            },
             ..MetadataOptions::default()
         };
         let transport = self.network.create_transport(host, &process);

@@ -39,6 +39,10 @@ pub enum Defect {
     SkipSealTimer,
     /// The source of an import changes a file's content, but not its times.
     HideSourceChange,
+    /// Each leader expires the trash by its own retention.
+    UseOwnRetention,
+    ExpireNonEmptyDirectory,
+    EvictDamagedFile,
     #[value(skip)]
     Coding(CodingDefect),
 }

@@ -399,6 +399,7 @@ impl<'a> FaultInjector<'a> {
                 self.crash_hosts(&[host], async {}).await;
             }
             Fault::FullDisk => {
+                cluster.has_had_full_disk.store(true, Relaxed);
                 let usage = disk.get_usage();
                 disk.store.set_capacity(usage.stored_bytes);
                 self.sleep_for_fault().await;

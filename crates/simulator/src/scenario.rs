@@ -27,7 +27,7 @@ use crate::space::{FillRound, limit_capacities};
 use crate::workload::eviction::LockedCounter;
 use crate::workload::namespace::TestDirectory;
 use crate::workload::purge::check_purge;
-use crate::workload::trash::RecoverableFile;
+use crate::workload::trash::{RecoverableFile, RemovedTree};
 use crate::workload::{CallKind, READ_WRITE_MASK, ROOT_USER, Workload};
 use crate::{Options, Violation};
 
@@ -169,6 +169,7 @@ impl Scenario {
         workload.counter.lock().clone_from(&counter);
         let recoverable_files =
             self.require_success("a create", RecoverableFile::create_files(&self.client)).await?;
+        let removed_tree = self.require_success("a create", RemovedTree::create(&self.client)).await?;
         (0..cluster.client_count).for_each(|index| workload.start_client(index));
 
         let injector = FaultInjector::new(workload, &self.client, self.options.fault);
@@ -188,6 +189,7 @@ impl Scenario {
             .run_writer(workload, &self.client);
         let undeletes =
             try_join_all(recoverable_files.iter().map(|file| file.run_cycles(workload, &self.client)));
+        let undeletes = futures::future::try_join(undeletes, removed_tree.run_cycles(workload, &self.client));
         let runs_purge = !recoverable_files.is_empty() && random.draw_bool(0.3);
         let purge = async { if runs_purge { check_purge(workload, &self.client).await } else { Ok(()) } };
         let changes = futures::future::try_join3(changes, undeletes, purge);

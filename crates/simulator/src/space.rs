@@ -37,6 +37,7 @@ pub(crate) fn draw_ample_capacity(random: &Random) -> u64 {
 impl Cluster {
     /// Leaves each disk at most `max_available_bytes`.
     fn shrink_disks(&self, max_available_bytes: u64) {
+        self.has_had_full_disk.store(true, Relaxed);
         for disk in self.machines.lock().iter().flat_map(|machine| &machine.disks) {
             let available_bytes =
                 self.get_random().draw_number(max_available_bytes / 4..=max_available_bytes);

@@ -370,3 +370,14 @@ fn a_running_client_that_leaks_its_retained_session_is_found() {
         |violation| matches!(violation, Violation::NoProgress(reason) if reason.contains("retained sessions")),
     );
 }
+
+#[test]
+fn an_eviction_from_the_trash_without_a_valid_reason_is_found() {
+    for (defect, fault) in [
+        (Defect::UseOwnRetention, Some(Fault::LeaderChange)),
+        (Defect::ExpireNonEmptyDirectory, None),
+        (Defect::EvictDamagedFile, Some(Fault::OmittedDisk)),
+    ] {
+        assert_defect_is_found(defect, fault, |violation| matches!(violation, Violation::WrongTrash(_)));
+    }
+}

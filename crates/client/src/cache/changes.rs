@@ -122,7 +122,9 @@ impl Context {
         };
         let (kept_file, removed_files) = match change {
             NamespaceChange::Create(_) => (None, [None, None]),
-            NamespaceChange::Unlink(_) | NamespaceChange::RemoveDirectory(..) => (None, [find_file(0), None]),
+            NamespaceChange::Unlink(_)
+            | NamespaceChange::RemoveDirectory(..)
+            | NamespaceChange::RemoveEntry(..) => (None, [find_file(0), None]),
             NamespaceChange::Rename(_) | NamespaceChange::ReplaceDirectory(..) => match find_file(0) {
                 // A directory's `..` changes too.
                 Some(file) if state.directories.contains_key(&file) => (None, [Some(file), find_file(1)]),
@@ -160,6 +162,9 @@ impl Context {
                 NamespaceChange::Rename(request) => self.send_change(id, request).await?,
                 NamespaceChange::RemoveDirectory(request, directory) => {
                     self.send_change(id, RemoveDirectory(request, directory)).await?
+                }
+                NamespaceChange::RemoveEntry(request, directory, remover) => {
+                    self.send_change(id, RemoveEntry(request, directory, remover)).await?
                 }
                 NamespaceChange::ReplaceDirectory(request, directory) => {
                     self.send_change(id, ReplaceDirectory(request, directory)).await?

@@ -15,6 +15,7 @@ use crate::Controller;
 use crate::conditions::Condition;
 use crate::reconciler::{Demand, WorkKind};
 use crate::requests::layout::{MAX_WAIT, RETRY_DELAY, Subscription};
+use crate::requests::trash::scan_outside_trash;
 
 const MAX_FAILED_RESTORE_COUNT: usize = 100;
 
@@ -26,7 +27,13 @@ impl Controller {
             location: tier.location.to_string(),
             archive: tier.archive,
             totals: ArchiveCounters::load(view)?.totals,
-            failed_restores: FAILED_RESTORES.scan_rows(view, &(), None, MAX_FAILED_RESTORE_COUNT)?,
+            failed_restores: scan_outside_trash(
+                view,
+                self.is_in_trash,
+                FAILED_RESTORES,
+                None,
+                MAX_FAILED_RESTORE_COUNT,
+            )?,
             outage: [Condition::TierOutage, Condition::TierUploadFailed, Condition::TierDeletionFailed]
                 .iter()
                 .find_map(|condition| self.conditions.get_reason(condition, now)),

@@ -20,7 +20,7 @@ use stripefs_protocol::storage::CopyPriority;
 use crate::Controller;
 
 /// How many rows a scan reads, or a command changes, at once.
-const PAGE_SIZE: usize = 1024;
+pub(crate) const PAGE_SIZE: usize = 1024;
 
 pub fn start_tasks(controller: &Arc<Controller>) {
     controller.spawn_monitor(monitor::run_ticks(controller.clone()));

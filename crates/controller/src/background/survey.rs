@@ -8,9 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use stripefs_consensus::{StoreError, Table, View};
+use stripefs_consensus::{StoreError, View};
 use stripefs_controller_state::record::FileRecord;
 use stripefs_controller_state::record::tables::{
     Counters, DAMAGED_FILES, FAILED_RESTORES, FILES, PENDING_FILES, TARGET_REPLICAS, TargetCounts,
@@ -24,7 +22,8 @@ use stripefs_protocol::metadata::{DataStatus, MetadataError};
 use tokio::sync::Notify;
 
 use super::{PAGE_SIZE, log_failure};
-use crate::Controller;
+use crate::requests::trash::scan_outside_trash;
+use crate::{Controller, TrashLookup};
 
 /// A status request gets the previous result if a survey takes longer.
 const MAX_SURVEY_WAIT: Duration = Duration::from_millis(500);
@@ -34,6 +33,7 @@ const PAUSE_FACTOR: u32 = 4;
 /// One state of the metadata, and the targets that are offline.
 pub(crate) struct Outage {
     view: Arc<dyn View>,
+    is_in_trash: TrashLookup,
     cluster: ClusterMap,
     damaged_replicas: BTreeMap<TargetId, BTreeSet<ReplicaId>>,
     /// Those that are offline and hold a replica.
@@ -62,30 +62,14 @@ pub(crate) struct Surveys {
     end: Notify,
 }
 
-fn count_rows<V: Serialize + DeserializeOwned>(
-    view: &dyn View,
-    table: Table<FileId, V>,
-    limit: usize,
-) -> Result<u64, StoreError> {
-    let (mut count, mut after) = (0, None);
-    loop {
-        let rows = table.scan_rows(view, &(), after.as_ref(), PAGE_SIZE.min(limit - count))?;
-        count += rows.len();
-        match rows.last() {
-            Some((file, _)) if count < limit => after = Some(*file),
-            _ => return Ok(count as u64),
-        }
-    }
-}
-
 impl Outage {
-    fn load(view: Arc<dyn View>, cluster: ClusterMap) -> Result<Self, StoreError> {
+    fn load(view: Arc<dyn View>, is_in_trash: TrashLookup, cluster: ClusterMap) -> Result<Self, StoreError> {
         let mut targets = BTreeMap::new();
         for &target in cluster.targets.keys().filter(|&&target| is_offline(&cluster, target)) {
             let counts = TargetCounts::load(&*view, target)?;
             targets.extend((counts.referenced_replica_count > 0).then_some((target, counts)));
         }
-        Ok(Self { view, cluster, damaged_replicas: BTreeMap::new(), targets })
+        Ok(Self { view, is_in_trash, cluster, damaged_replicas: BTreeMap::new(), targets })
     }
 
     fn is_damaged(&self, target: TargetId, replica: ReplicaId) -> bool {
@@ -131,44 +115,40 @@ impl Outage {
         Ok(end)
     }
 
-    /// Counts them in the first `limit` damaged files.
-    fn count_unrepairable_objects(&self, limit: usize) -> Result<u64, StoreError> {
-        DAMAGED_FILES.scan_rows(&*self.view, &(), None, limit)?.into_iter().try_fold(
-            0,
-            |count, (file, ())| {
-                let record = FILES.get_row(&*self.view, &file)?;
-                Ok(count + record.map_or(0, |record| count_unrepairable_objects(&self.cluster, &record)))
-            },
-        )
+    /// Counts the first `limit` damaged files and failed restores, and returns whether those are all. The files in the trash
+    /// count nowhere, and so are subtracted from `degraded_object_count`.
+    fn count_damage(&self, degraded_object_count: u64, limit: usize) -> Result<(Survey, bool), StoreError> {
+        let (view, mut survey) = (&*self.view, Survey { degraded_object_count, ..Survey::default() });
+        let damaged_files = DAMAGED_FILES.scan_rows(view, &(), None, limit)?;
+        for &(file, ()) in &damaged_files {
+            let record = FILES.get_row(view, &file)?;
+            let object_count = record.map_or(0, |record| count_unrepairable_objects(&self.cluster, &record));
+            if (self.is_in_trash)(view, file)? {
+                survey.degraded_object_count = survey.degraded_object_count.saturating_sub(object_count);
+            } else {
+                survey.unrepairable_object_count += object_count;
+                survey.damaged_file_count += 1;
+            }
+        }
+        let failure_count = scan_outside_trash(view, self.is_in_trash, FAILED_RESTORES, None, limit)?.len();
+        survey.failed_restore_count = failure_count as u64;
+        Ok((survey, damaged_files.len().max(failure_count) < limit))
     }
 
     /// Returns the counts that a few rows give. They are exact if `is_exact` is set, and otherwise lower bounds.
     fn estimate_counts(&self) -> Result<(Survey, bool), StoreError> {
-        let (view, limit) = (&*self.view, DataStatus::MAX_LISTED_FILE_COUNT);
         let member_count = self.targets.values().map(|counts| counts.healthy_member_count).max();
-        let survey = Survey {
-            degraded_object_count: Counters::load(view)?.degraded_object_count + member_count.unwrap_or(0),
-            unrepairable_object_count: self.count_unrepairable_objects(limit)?,
-            damaged_file_count: count_rows(view, DAMAGED_FILES, limit)?,
-            failed_restore_count: count_rows(view, FAILED_RESTORES, limit)?,
-            ..Survey::default()
-        };
-        let is_exact = self.targets.is_empty()
-            && survey.damaged_file_count.max(survey.failed_restore_count) < limit as u64;
-        Ok((survey, is_exact))
+        let degraded_count = Counters::load(&*self.view)?.degraded_object_count + member_count.unwrap_or(0);
+        let (survey, is_complete) = self.count_damage(degraded_count, DataStatus::MAX_LISTED_FILE_COUNT)?;
+        Ok((survey, is_complete && self.targets.is_empty()))
     }
 
     fn survey_files(&self) -> Result<Survey, StoreError> {
         let (view, cluster) = (&*self.view, &self.cluster);
         let member_count: u64 = self.targets.values().map(|counts| counts.healthy_member_count).sum();
-        let mut survey = Survey {
-            targets: self.targets.keys().copied().collect(),
-            degraded_object_count: Counters::load(view)?.degraded_object_count + member_count,
-            unrepairable_object_count: self.count_unrepairable_objects(usize::MAX)?,
-            damaged_file_count: count_rows(view, DAMAGED_FILES, usize::MAX)?,
-            failed_restore_count: count_rows(view, FAILED_RESTORES, usize::MAX)?,
-            ..Survey::default()
-        };
+        let (survey, _) =
+            self.count_damage(Counters::load(view)?.degraded_object_count + member_count, usize::MAX)?;
+        let mut survey = Survey { targets: self.targets.keys().copied().collect(), ..survey };
         let mut add_file = |file, record: &FileRecord, needed_targets: Vec<TargetId>| {
             let repeated_count = count_repeated_members(cluster, record);
             survey.degraded_object_count = survey.degraded_object_count.saturating_sub(repeated_count)
@@ -232,7 +212,7 @@ impl Controller {
         // The view is taken first, so that the cluster map knows all of its targets.
         let (controller, view) = (self.clone(), self.get_view());
         self.read_state_in_background(move |_, _| {
-            read(Outage::load(view, controller.get_confirmed_cluster())?)
+            read(Outage::load(view, controller.is_in_trash, controller.get_confirmed_cluster())?)
         })
         .await
     }

@@ -72,8 +72,8 @@ impl Reconciler {
         }
     }
 
-    /// Returns whether the damage that an absent source has left in a filled import is yet to be probed. The trash would
-    /// evict a file that ends its import with that.
+    /// Returns whether the damage that an absent source has left in a filled import is yet to be probed. `status` would
+    /// report a file that ends its import with that.
     pub(super) fn awaits_final_probe(&mut self, step: &mut Step) -> bool {
         let (record, mut is_waiting) = (step.record, false);
         let is_imported = record.get_imported_source().is_some();

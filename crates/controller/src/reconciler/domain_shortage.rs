@@ -6,7 +6,6 @@ use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::record::RepackCause;
 use stripefs_planning::recode::{needs_narrower_groups, plan_recode};
-use stripefs_planning::restripe::RestripeBlocker;
 use stripefs_planning::shard_repairs::is_unblocked_by_abort;
 
 use super::migration::report_drain_blocker;
@@ -73,10 +72,9 @@ impl Reconciler {
         }
         let (size, _) = self.estimate_sizes(record);
         if let Err(blocker) = plan_recode(cluster, (record, &self.space.sizes), cause, size, self.seed) {
-            let reason = match blocker {
-                RestripeBlocker::AwaitsSpace => "that waits for space".into(),
-                RestripeBlocker::Abort(reason) => reason,
-            };
+            let reason =
+                blocker.into_abort_reason().filter(|_| !self.awaits_trash_for_recode(step, cause, self.seed));
+            let reason = reason.unwrap_or_else(|| "that waits for space".into());
             return Err(format!("it must be repacked for fewer failure domains, but {reason}"));
         }
         let queued = step.first_queued_migration.as_ref();

@@ -11,9 +11,8 @@ use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
 use stripefs_controller_state::migration::selection::{Decision, Operation};
 use stripefs_controller_state::migration::swap::is_ready_to_swap;
 use stripefs_controller_state::record::{FileRecord, MigrationKind, RepackCause, RunningMigration};
-use stripefs_layout::{BootTime, MigrationId, Placement, TargetId};
+use stripefs_layout::{BootTime, MigrationId, TargetId};
 use stripefs_planning::allocation::check_requested_pool;
-use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::moves::{has_missing_moves, is_small_file, plan_moves, plan_swap};
 use stripefs_planning::shard_moves::lacks_domains;
@@ -50,13 +49,6 @@ pub struct MigrationState {
     pub last_progress: BootTime,
     /// Varies the placement of successive migrations, but not that of one before and after its admission.
     ended_count: u64,
-}
-
-/// Returns whether the file's pool has fewer failure domains in service than an object has copies. Other causes of a
-/// blocked drain, such as a failed link or a slow disk, can end by themselves.
-fn has_too_few_domains(cluster: &ClusterMap, record: &FileRecord) -> bool {
-    let spread = cluster.get_spread(&Placement { pool: record.get_placement().pool, ..Placement::default() });
-    record.objects.iter().any(|object| object.list_copies().count() > spread.domain_count)
 }
 
 impl Reconciler {
@@ -125,11 +117,7 @@ impl Reconciler {
                 plan_moves(cluster, record, &intent, &self.space.sizes, self.get_placement_seed(), &[]);
             report_drain_blocker(step, &plan.blocked_targets, blocker.as_deref().unwrap_or(NO_DESTINATION));
             if !plan.blocked_targets.is_empty() {
-                step.actions
-                    .extend(has_too_few_domains(cluster, record).then_some(Action::ReportUnmovableFile));
-                step.actions.extend(
-                    plan.awaits_space.then(|| Action::RequestTrashSpace(record.get_placement().pool)),
-                );
+                self.awaits_trash_for_moves(step, &intent, self.get_placement_seed());
             }
             if plan.has_moves() {
                 self.admit_migration(step, None, &intent, plan);
@@ -160,7 +148,10 @@ impl Reconciler {
             return None;
         }
         let plan = plan_moves(cluster, record, &intent, &self.space.sizes, self.get_placement_seed(), &[]);
-        if plan.awaits_space {
+        if plan.awaits_space
+            || (!plan.blocked_targets.is_empty()
+                && self.awaits_trash_for_moves(step, &intent, self.get_placement_seed()))
+        {
             self.admissions.release_slots(WorkKind::Migration);
             self.set_wait_reason(WaitReason::NoSpace);
             step.is_due(step.now + DRAIN_RETRY_DELAY);

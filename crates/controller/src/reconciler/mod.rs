@@ -39,6 +39,7 @@ mod survivors;
 mod task;
 #[cfg(test)]
 mod tests;
+mod trash_space;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -394,7 +395,6 @@ impl Reconciler {
         if self.objects.values().any(|tracker| tracker.is_epoch_pending) {
             return;
         }
-        self.request_trash_space(step);
         if step.changes.len() == observation_count
             && !self.plan_recount(step)
             && !self.plan_restore(step)

@@ -188,7 +188,9 @@ impl Reconciler {
                 if record.get_recode().is_none() {
                     self.admissions.release_slots(WorkKind::Recode);
                 }
-                let RestripeBlocker::Abort(reason) = blocker else {
+                let reason =
+                    blocker.into_abort_reason().filter(|_| !self.awaits_trash_for_recode(step, cause, seed));
+                let Some(reason) = reason else {
                     step.is_due(step.now + POLL_INTERVAL);
                     return Some(WaitReason::NoSpace);
                 };

@@ -88,7 +88,10 @@ impl Reconciler {
             return false;
         };
         self.continue_restripe(step, id, &intent).unwrap_or_else(|blocker| {
-            let RestripeBlocker::Abort(reason) = blocker else {
+            let seed = hash_pair(self.seed, id.0);
+            let reason =
+                blocker.into_abort_reason().filter(|_| !self.awaits_trash_for_restripe(step, &intent, seed));
+            let Some(reason) = reason else {
                 self.restripe = RestripeState {
                     next_try: step.now + SPACE_RETRY_DELAY,
                     awaits_space: true,
@@ -151,8 +154,8 @@ impl Reconciler {
             if !step.is_due(self.restripe.next_try) {
                 self.set_wait_reason(WaitReason::NoSpace);
                 return Ok(false);
-            } else if let Err(blocker @ RestripeBlocker::AwaitsSpace) =
-                create_plan(self.estimate_sizes(record))
+            } else if let Err(blocker) = create_plan(self.estimate_sizes(record))
+                && (blocker == RestripeBlocker::AwaitsSpace || cluster.may_evict_trash_for(step.file, false))
             {
                 return Err(blocker);
             }

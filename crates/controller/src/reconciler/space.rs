@@ -17,11 +17,10 @@ use stripefs_layout::{BootTime, FileId, ReplicaId, TargetId};
 use stripefs_planning::cluster::{ClusterMap, HeadroomUse, SpaceDefect, TICK_INTERVAL, USAGE_DELAY_TICKS};
 use stripefs_planning::object_sizes::ObjectSizes;
 use stripefs_planning::space::Reservations;
-use stripefs_protocol::metadata::{FileError, WaitReason};
+use stripefs_protocol::metadata::FileError;
 
 use super::failure_reports::FailureKind;
-use super::step::Action;
-use super::{Mailbox, Reconciler, Step, WorkKind};
+use super::{Mailbox, Reconciler, Step};
 use crate::Controller;
 use crate::conditions::Condition;
 
@@ -207,11 +206,7 @@ impl Reconciler {
             record.find_object(id).map_or(0, |object| self.space.sizes.get_required_bytes(record, object))
         };
         let reserve_shard = |reservations: &mut Reservations, planned: &ShardMove| {
-            if let Some((group, shard)) = record.find_shard(planned.shard) {
-                let required_bytes = self.space.sizes.get_shard_bytes(record, group, shard);
-                reservations.add_unwritten_bytes(planned.destination, required_bytes);
-                reservations.add_releasable_bytes(shard.location.target, required_bytes);
-            }
+            self.space.sizes.reserve_shard_move(reservations, record, planned)
         };
         for change in changes {
             match change {
@@ -231,14 +226,7 @@ impl Reconciler {
                     MigrationChange::Begin { moves, .. } | MigrationChange::ReplaceDestinations(moves),
                 ) => {
                     for planned in moves {
-                        let required_bytes = get_required_bytes(planned.object);
-                        reservations.add_unwritten_bytes(planned.destination, required_bytes);
-                        if let Some(source) = record
-                            .find_object(planned.object)
-                            .and_then(|object| object.find_replica(planned.source))
-                        {
-                            reservations.add_releasable_bytes(source.target, required_bytes);
-                        }
+                        self.space.sizes.reserve_move(&mut reservations, record, planned);
                     }
                     admission = Some(HeadroomUse::Forbidden);
                 }
@@ -255,21 +243,6 @@ impl Reconciler {
             }
         }
         (reservations, admission)
-    }
-
-    /// Makes the trash yield to work that waits for space. A restore also waits before its first attempt to reserve,
-    /// so [`Self::update_reservations`] reports its shortage.
-    pub(super) fn request_trash_space(&self, step: &mut Step) {
-        let lacks_space = |(kind, reason): (&WorkKind, &WaitReason)| {
-            *kind != WorkKind::Restore && matches!(reason, WaitReason::NoSpace)
-        };
-        if !step.cluster.trash_bytes.is_empty() && self.status.wait_reasons.iter().any(lacks_space) {
-            let requested =
-                step.first_queued_migration.as_ref().and_then(|(_, intent)| intent.get_placement());
-            let pool = requested
-                .map_or_else(|| step.record.get_placement().pool, |placement| placement.pool.clone());
-            step.actions.push(Action::RequestTrashSpace(pool));
-        }
     }
 
     /// Returns whether the fill of a restore may run. A read needs no space, so it is served either way.
@@ -322,12 +295,17 @@ impl Reconciler {
             } else {
                 reservations = Reservations::default();
             }
-            // A pool also seems full to a new leader until its targets have reported.
-            if let Some(pool) = full_target.map(|target| cluster.get_server(target).record.pool.clone())
-                && cluster.get_free_and_offered_bytes(&pool).is_some()
-            {
-                drop(cluster);
-                controller.request_trash_space(pool.as_ref());
+            drop(cluster);
+            if let Some(target) = full_target {
+                let create_plan = move |cluster: &ClusterMap| {
+                    // A pool also seems full to a new leader until its targets have reported.
+                    cluster.get_free_and_offered_bytes(&cluster.get_server(target).record.pool)?;
+                    cluster
+                        .find_pool_shortage(&added, HeadroomUse::Forbidden)
+                        .is_none()
+                        .then(|| added.clone())
+                };
+                controller.request_trash_space(self.file, false, Box::new(create_plan));
             }
         }
         let (planned, admission) = self.compute_proposal(record, changes);

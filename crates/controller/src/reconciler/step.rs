@@ -39,9 +39,7 @@ pub(super) enum Action {
     },
     ReportCondition(Condition, String),
     NotifyMigrationEnd,
-    /// A copy lacks space in this pool, or with `None` in any.
-    RequestTrashSpace(Option<String>),
-    ReportUnmovableFile,
+    RequestTrashSpace(stripefs_planning::trash_eviction::SpacePlanner),
 }
 
 /// One look at the file, and what is decided from it. The fields from `changes` on are outputs.

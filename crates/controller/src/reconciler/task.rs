@@ -22,6 +22,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::selection::has_queued_recovery;
 use super::{Action, Demand, Event, Mailbox, Reconciler, Step, WorkKind};
 use crate::Controller;
+use crate::conditions::Condition;
 use crate::scheduler::pacer::Pacer;
 use crate::scheduler::slots::{SlotPermit, SlotRequest};
 
@@ -280,11 +281,15 @@ impl ReconcilerTask {
                     self.slot_claims
                         .insert(kind, SlotClaim::Permit(self.controller.slots.take_slots(request)));
                 }
-                Action::ReportCondition(condition, reason) => {
+                Action::ReportCondition(condition, mut reason) => {
+                    if matches!(condition, Condition::DrainBlocked(_) | Condition::RepairBlocked) {
+                        reason += self.controller.describe_trash_remedy(self.reconciler.file);
+                    }
                     self.controller.conditions.report_condition(condition, reason, now)
                 }
-                Action::RequestTrashSpace(pool) => self.controller.request_trash_space(pool.as_ref()),
-                Action::ReportUnmovableFile => self.controller.report_unmovable_file(self.reconciler.file),
+                Action::RequestTrashSpace(create_plan) => {
+                    self.controller.request_trash_space(self.reconciler.file, false, create_plan)
+                }
                 Action::NotifyMigrationEnd => self.controller.migration_end.notify_waiters(),
             }
         }

@@ -91,10 +91,7 @@ impl Fixture {
                 Action::Call(_) => outputs.call_count += 1,
                 Action::RequestSlots { kind, .. } => outputs.slot_requests.push(kind),
                 Action::ReportCondition(condition, _) => outputs.conditions.push(condition),
-                Action::TakeSlots { .. }
-                | Action::NotifyMigrationEnd
-                | Action::RequestTrashSpace(_)
-                | Action::ReportUnmovableFile => {}
+                Action::TakeSlots { .. } | Action::NotifyMigrationEnd | Action::RequestTrashSpace(_) => {}
             }
         }
         outputs

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stripefs_consensus::{StoreError, View};
 use stripefs_controller_state::command::Command;
+use stripefs_controller_state::record::tables::DAMAGED_FILES;
 use stripefs_controller_state::record::tables::{
     Counters, DRAIN_SIZES, FILES, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS, TargetCounts,
 };
@@ -57,6 +58,11 @@ impl Controller {
         self.read_state(|view, counters| {
             let cluster = self.get_confirmed_cluster();
             let mut targets = BTreeMap::<_, Vec<_>>::new();
+            let is_damage_in_trash =
+                cluster.targets.values().any(|target| target.damage == DamageState::Unrepairable)
+                    && !DAMAGED_FILES.scan_rows(view, &(), None, 1)?.is_empty()
+                    && super::trash::scan_outside_trash(view, self.is_in_trash, DAMAGED_FILES, None, 1)?
+                        .is_empty();
             for (&id, target) in &cluster.targets {
                 let referenced_replica_count = TargetCounts::load(view, id)?.referenced_replica_count;
                 if !target.record.is_lost || referenced_replica_count > 0 {
@@ -68,7 +74,8 @@ impl Controller {
                         target.health
                     };
                     let has_damage = health != DiskHealth::Failed
-                        && matches!(target.damage, DamageState::Damaged | DamageState::Unrepairable);
+                        && (target.damage == DamageState::Damaged
+                            || (target.damage == DamageState::Unrepairable && !is_damage_in_trash));
                     let status = TargetStatus {
                         id,
                         health,

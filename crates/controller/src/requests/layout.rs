@@ -88,7 +88,16 @@ impl Controller {
                 Err(error) => *error == FileError::NoSpace.into(),
             };
             // The controller's own requests write nothing.
-            if lacks_space && request.session.is_some() && self.awaits_frees(request.file).await {
+            let is_write = request.session.is_some() && request.mode == AccessMode::ReadWrite;
+            let list_full_objects = |grant: &LayoutGrant| {
+                Vec::from_iter(grant.routes.iter().filter(|route| route.is_full).map(|route| route.object))
+            };
+            if lacks_space
+                && is_write
+                && self
+                    .awaits_frees(request.file, result.as_ref().map(list_full_objects).unwrap_or_default())
+                    .await
+            {
                 match &mut result {
                     Ok(grant) => grant.routes.iter_mut().for_each(|route| route.is_full = false),
                     Err(error) => *error = MetadataError::AwaitingDeletion,
@@ -100,18 +109,26 @@ impl Controller {
     }
 
     /// Boxed, because the measurement of an unlinked file gets its layout.
-    fn awaits_frees(self: &Arc<Self>, file: FileId) -> futures::future::BoxFuture<'_, bool> {
+    fn awaits_frees(
+        self: &Arc<Self>,
+        file: FileId,
+        full_objects: Vec<stripefs_layout::ObjectId>,
+    ) -> futures::future::BoxFuture<'_, bool> {
         Box::pin(async move {
             let Ok(record) = self.load_file(file) else { return false };
             let pools = list_usable_pools(&self.cluster.read(), &record);
-            // A file may enter or leave the trash during the estimate.
-            let had_trash = self.has_trash(&pools);
             if self.expects_space(file, &pools).await {
                 return true;
             }
-            let has_trash = self.has_trash(&pools);
-            self.request_trash_space(record.get_striping().placement.pool.as_ref());
-            had_trash || has_trash
+            if record.get_restore().is_some() && record.seal_state != SealState::Unsealed {
+                // The write needs the whole restore, which has made its own request.
+                return self.cluster.read().may_evict_trash_for(file, false);
+            }
+            let objects = full_objects.iter().filter_map(|&id| record.find_object(id));
+            let targets = objects.flat_map(|object| object.list_copies()).map(|copy| copy.target).collect();
+            // A file may have left the trash for another reason meanwhile.
+            self.awaits_trash_for_write(file, targets, pools.clone()).await
+                || self.expects_space(file, &pools).await
         })
     }
 

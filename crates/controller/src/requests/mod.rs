@@ -15,5 +15,6 @@ mod stop_check;
 mod striping;
 mod totals;
 pub(crate) mod trash;
+pub(crate) mod trash_shortages;
 mod truncated_files;
 pub(crate) mod unlinked_files;

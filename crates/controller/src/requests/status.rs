@@ -10,6 +10,7 @@ use stripefs_protocol::metadata::{
     DataStatus, FilePage, ListUnreadableFiles, MetadataError, UnreadableCause,
 };
 
+use super::trash::scan_outside_trash;
 use crate::Controller;
 use crate::conditions::Condition;
 
@@ -50,11 +51,17 @@ impl Controller {
         let now = self.runtime.get_boot_time();
         let unavailable_pools = self.conditions.list_unavailable_pools(now);
         let repair_blocker = self.conditions.get_reason(&Condition::RepairBlocked, now);
+        let is_in_trash = self.is_in_trash;
         let mut pools = self.cluster.read().pools.clone();
         pools.retain(|_, pool| pool.space.is_near_limit());
         self.read_state_in_background(move |view, counters| {
-            let damaged_files =
-                DAMAGED_FILES.scan_rows(view, &(), None, DataStatus::MAX_LISTED_FILE_COUNT)?;
+            let damaged_files = scan_outside_trash(
+                view,
+                is_in_trash,
+                DAMAGED_FILES,
+                None,
+                DataStatus::MAX_LISTED_FILE_COUNT,
+            )?;
             // An upload stays in its file's queue.
             let upload_count = ArchiveCounters::load(view)?.totals.archiving_file_count;
             Ok(DataStatus {
@@ -92,8 +99,9 @@ impl Controller {
     ) -> Result<FilePage, MetadataError> {
         match cause {
             UnreadableCause::Damaged => {
+                let is_in_trash = self.is_in_trash;
                 let rows = self.read_state_in_background(move |view, _| {
-                    DAMAGED_FILES.scan_rows(view, &(), after.as_ref(), FilePage::MAX_FILE_COUNT)
+                    scan_outside_trash(view, is_in_trash, DAMAGED_FILES, after, FilePage::MAX_FILE_COUNT)
                 });
                 let files: Vec<_> = rows.await?.into_iter().map(|(file, ())| file).collect();
                 Ok(FilePage { next: files.get(FilePage::MAX_FILE_COUNT - 1).copied(), files })

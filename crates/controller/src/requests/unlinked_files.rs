@@ -41,6 +41,13 @@ impl Controller {
         self.unlinked_files.lock().insert(file, UnlinkedFile::default());
     }
 
+    /// Returns files that have left the trash, and whose bytes are no pending frees yet.
+    pub(super) fn list_discarded_files(&self) -> Vec<FileId> {
+        let files = self.unlinked_files.lock();
+        let discarded = files.iter().filter(|(_, file)| file.expected_close_time == BootTime::default());
+        discarded.map(|(&file, _)| file).take(MAX_ESTIMATE_COUNT).collect()
+    }
+
     /// Call after `file` has entered the trash, or got a name again.
     pub fn forget_unlinked_file(&self, file: FileId) {
         self.unlinked_files.lock().remove(&file);
@@ -112,19 +119,20 @@ impl Controller {
         })
     }
 
-    /// Returns `None` if `file` is deleted.
+    /// Returns `None` if `file` is deleted. The flag is false if the size of an unsealed file was not measured.
     pub(super) async fn estimate_release(
         self: &Arc<Self>,
         file: FileId,
         measures_objects: bool,
-    ) -> Option<Reservations> {
+    ) -> Option<(Reservations, bool)> {
         let mut record = self.load_file(file).ok()?;
-        let mut estimate_expiry = BootTime(u64::MAX);
+        let (mut estimate_expiry, mut is_measured) = (BootTime(u64::MAX), record.is_immutable());
         if !record.is_immutable() {
             if measures_objects && let Some(stored_bytes) = self.measure_stored_bytes(file).await {
                 // A deletion during the measurement makes it zero.
                 record.stored_bytes = record.stored_bytes.max(stored_bytes);
                 record.size = record.size.max(stored_bytes);
+                is_measured = true;
             }
             estimate_expiry = self.runtime.get_boot_time() + MEASUREMENT_LIFETIME;
         }
@@ -132,6 +140,6 @@ impl Controller {
         if let Some(unlinked) = self.unlinked_files.lock().get_mut(&file) {
             (unlinked.release, unlinked.estimate_expiry) = (release.clone(), estimate_expiry);
         }
-        Some(release)
+        Some((release, is_measured))
     }
 }

@@ -167,6 +167,17 @@ impl Thread {
         Some(Self(self.find_process()?.as_raw_pid().unsigned_abs()))
     }
 
+    /// Hashes the ID and the start time of the thread's process. A later process with that ID has another start time.
+    pub(crate) fn compute_process_hash(self) -> Option<u64> {
+        // `starttime` is field 22 of `stat`, and the name is field 2.
+        const START_TIME_INDEX: usize = 19;
+        let main_thread = self.find_main_thread()?;
+        let line = std::fs::read(main_thread.find_path("stat")?).ok()?;
+        let line = String::from_utf8_lossy(&line);
+        let start_time = line.rsplit_once(") ")?.1.split(' ').nth(START_TIME_INDEX)?;
+        Some(stripefs_protocol::compute_checksum(format!("{} {start_time}", main_thread.0).as_bytes()).into())
+    }
+
     fn read_state(self) -> Option<(char, u32)> {
         read_state(&self.find_directory()?).ok()
     }

@@ -18,6 +18,10 @@ impl OpenDirectories {
         *self.0.entry(directory).or_default() += 1;
     }
 
+    pub(super) fn is_open(&self, directory: FileId) -> bool {
+        self.0.contains_key(&directory)
+    }
+
     pub(super) fn remove_handle(&mut self, directory: FileId) {
         if let Some(count @ 2..) = self.0.remove(&directory) {
             self.0.insert(directory, count - 1);
@@ -29,7 +33,7 @@ impl FileSystem {
     /// Precedes the reply to an open, and to the request for an ACL.
     pub(super) async fn discard_cached_acls(&self, caller: &Caller, file: FileId) {
         let inode = self.find_inode(file).filter(|inode| inode.is_open());
-        let is_open = inode.is_some() || self.open_directories.lock().0.contains_key(&file);
+        let is_open = inode.is_some() || self.open_directories.lock().is_open(file);
         if !is_open && !self.kernel_permissions.may_be_special(file) {
             return;
         }

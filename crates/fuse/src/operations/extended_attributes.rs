@@ -79,7 +79,12 @@ impl FileSystem {
             Some(VirtualAttribute::Trash(query)) => control::encode_reply(
                 &Box::pin(self.client.list_trash(user, file, query)).await.map_err(to_errno)?,
             ),
-            Some(VirtualAttribute::Undelete | VirtualAttribute::Discard) => Err(Errno::EOPNOTSUPP),
+            Some(VirtualAttribute::Removals(query)) => control::encode_reply(
+                &Box::pin(self.client.list_removals(user, file, query)).await.map_err(to_errno)?,
+            ),
+            Some(VirtualAttribute::Undelete | VirtualAttribute::Discard | VirtualAttribute::Empty) => {
+                Err(Errno::EOPNOTSUPP)
+            }
             None if name == control::OPTIONS_ATTRIBUTE => Ok(self.options.format_fixed_options().into()),
             None if name == control::SYNC_ATTRIBUTE => {
                 self.wait_for_deferred_pages().await;
@@ -133,6 +138,10 @@ impl FileSystem {
             }
             (Some(VirtualAttribute::Discard), ExtendedAttributeChange::Set(value)) => {
                 Box::pin(self.client.discard_trash(user, control::decode_argument(&value)?)).await
+            }
+            (Some(VirtualAttribute::Empty), ExtendedAttributeChange::Set(value)) => {
+                let (files, listing_time) = control::decode_argument(&value)?;
+                Box::pin(self.client.discard_listed_trash(user, files, listing_time)).await
             }
             _ if !is_stored_attribute(name) => return Err(Errno::EOPNOTSUPP),
             (_, change) => self.client.set_extended_attribute(user, file, name, change).await,

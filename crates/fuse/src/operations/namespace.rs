@@ -190,10 +190,22 @@ impl FileSystem {
         Ok(to_fuse_attributes(&attributes))
     }
 
-    pub(crate) async fn remove_directory(&self, caller: &Caller, parent: FileId, name: &[u8]) -> Result<()> {
-        let directory = self.recent_lookups.lock().find_directory(caller.thread_id, parent, name);
+    pub(crate) async fn remove_entry(
+        &self,
+        caller: &Caller,
+        parent: FileId,
+        name: &[u8],
+        is_directory: bool,
+    ) -> Result<()> {
+        let directory =
+            is_directory.then(|| self.recent_lookups.lock().find_directory(caller.thread_id, parent, name));
+        let is_directory_open = self.open_directories.lock().is_open(parent);
+        let process = caller.get_thread().compute_process_hash();
+        let remover =
+            process.map(|process| stripefs_protocol::metadata::Remover { process, is_directory_open });
+        let user = caller.get_user();
         self.client
-            .remove_expected_directory(&caller.get_user(), parent, name, directory)
+            .remove_entry(&user, parent, name, is_directory, directory.flatten(), remover)
             .await
             .map_err(to_errno)
     }

@@ -41,4 +41,4 @@ pub(crate) use queries::{
     get_regular_file, list_ancestors, look_up_name, read_directory, read_link,
 };
 pub(crate) use rename::rename_file;
-pub(crate) use unlink::{delete_orphan, unlink_file};
+pub(crate) use unlink::{delete_orphan, delete_orphan_inode, unlink_file};

@@ -87,7 +87,13 @@ pub(crate) fn rename_file(
             target.save_inode(transaction);
         }
         Some((target, position)) => {
-            orphan = unlink_entry(transaction, position, target, Some((user, new_name)), now)?
+            let replaced_file = target.file;
+            orphan = unlink_entry(transaction, position, target, Some((user, new_name)), now)?;
+            super::trash::record_cause(
+                transaction,
+                replaced_file,
+                stripefs_protocol::metadata::RemovalCause::Rename,
+            )?;
         }
         None => {}
     }

@@ -2,7 +2,7 @@
 
 use stripefs_consensus::Transaction;
 use stripefs_layout::{FileId, Timestamp};
-use stripefs_protocol::metadata::{FileError, Name, Unlink, User};
+use stripefs_protocol::metadata::{FileError, Name, RemovalCause, Unlink, User};
 
 use super::directory::{find_entry, get_searchable_directory, is_dot_name, remove_entry};
 use super::extended_attributes::delete_extended_attributes;
@@ -15,6 +15,7 @@ use crate::state::tables::{INODES, ORPHAN_PARENTS, ORPHANS, update_counters};
 pub(crate) fn unlink_file(
     transaction: &mut dyn Transaction,
     request: &Unlink,
+    cause: RemovalCause,
     now: Timestamp,
 ) -> Result<Option<FileId>> {
     let Unlink { user, name, is_directory, .. } = request;
@@ -30,7 +31,12 @@ pub(crate) fn unlink_file(
     let entry = find_entry(transaction, parent.file, name)?.ok_or(FileError::NotFound)?;
     let inode = get_inode(transaction, entry.file)?;
     parent.check_removal(user, &inode, *is_directory)?;
-    unlink_entry(transaction, (parent.file, entry.cookie), inode, Some((user, name)), now)
+    let owner_uid = inode.uid;
+    let orphan = unlink_entry(transaction, (parent.file, entry.cookie), inode, Some((user, name)), now)?;
+    if !trash::record_cause(transaction, entry.file, cause)? {
+        trash::record_lost_link(transaction, request, cause, owner_uid)?;
+    }
+    Ok(orphan)
 }
 
 /// Removes one name of `inode`. Returns the file if it became an orphan. Without `removal`, which has the user and that
@@ -74,16 +80,24 @@ pub(super) fn delete_inode(transaction: &mut dyn Transaction, inode: &Inode) -> 
     Ok(())
 }
 
-/// Does nothing if `file` is deleted already.
-pub(crate) fn delete_orphan(transaction: &mut dyn Transaction, file: FileId, now: Timestamp) -> Result<()> {
-    if ORPHANS.get_row(transaction, &file)?.is_some() {
-        ORPHANS.delete_row(transaction, &file);
+/// Returns false if `file` is no orphan.
+pub(crate) fn delete_orphan_inode(transaction: &mut dyn Transaction, file: FileId) -> Result<bool> {
+    let is_orphan = ORPHANS.get_row(transaction, &file)?.is_some();
+    if is_orphan {
         ORPHAN_PARENTS.delete_row(transaction, &file);
         // A file that has left the trash has neither an inode nor a record.
         if let Some(inode) = find_inode(transaction, file)? {
-            trash::delete_record(transaction, file)?;
+            trash::delete_orphan_record(transaction, &inode)?;
             delete_inode(transaction, &inode)?;
         }
+    }
+    Ok(is_orphan)
+}
+
+/// Does nothing if `file` is deleted already.
+pub(crate) fn delete_orphan(transaction: &mut dyn Transaction, file: FileId, now: Timestamp) -> Result<()> {
+    if delete_orphan_inode(transaction, file)? {
+        ORPHANS.delete_row(transaction, &file);
         policy::forget_file(transaction, file)?;
         stripefs_controller_state::delete_file(transaction, file, now)?;
     }

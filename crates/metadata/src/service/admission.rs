@@ -32,7 +32,9 @@ fn is_permitted(role: Role, request: &MetadataRequest) -> bool {
         ) => true,
         MetadataRequest::Administration(_) => role == Role::Administrator,
         MetadataRequest::Version(request) => match request {
-            VersionRequest::GetReplicaVersion(_) | VersionRequest::GetClusterVersion(_) => true,
+            VersionRequest::GetReplicaVersion(_)
+            | VersionRequest::GetClusterVersion(_)
+            | VersionRequest::GetTrashRetention(_) => true,
             VersionRequest::ReportServerVersion(_) => role == Role::Server,
             VersionRequest::ReportClientVersion(_) | VersionRequest::ReportClock(_) => {
                 matches!(role, Role::Client | Role::Administrator)
@@ -66,6 +68,9 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | Namespace::ListAncestors(ListAncestors { user, .. })
             | Namespace::GetQuotas(GetQuotas { user, .. })
             | Namespace::ListTrash(ListTrash { user, .. })
+            | Namespace::ListRemovals(ListRemovals(ListTrash { user, .. }))
+            | Namespace::DiscardListedTrash(DiscardListedTrash(DiscardTrash { user, .. }, _))
+            | Namespace::RemoveEntry(RemoveEntry(Unlink { user, .. }, ..))
             | Namespace::Undelete(Undelete { user, .. })
             | Namespace::DiscardTrash(DiscardTrash { user, .. })
             | Namespace::ReadDirectory(ReadDirectory { user, .. })
@@ -88,6 +93,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
                 NamespaceChange::Create(Create { user, .. })
                 | NamespaceChange::Rename(Rename { user, .. })
                 | NamespaceChange::RemoveDirectory(Unlink { user, .. }, _)
+                | NamespaceChange::RemoveEntry(Unlink { user, .. }, ..)
                 | NamespaceChange::ReplaceDirectory(Rename { user, .. }, _)
                 | NamespaceChange::SetAttributes(SetAttributes { user, .. })
                 | NamespaceChange::Unlink(Unlink { user, .. }) => Some(user),

@@ -189,13 +189,24 @@ impl Leader {
                 self.answer_query(request, namespace::list_extended_attributes).await?
             }
             Request::ListTrash(request) => {
-                encode_response::<ListTrash>(Box::pin(self.list_trash(request)).await?)
+                encode_response::<ListTrash>(Box::pin(self.list_trash(request)).await?.page)
             }
+            Request::ListRemovals(ListRemovals(request)) => {
+                encode_response::<ListRemovals>(Box::pin(self.list_trash(request)).await?)
+            }
+            Request::DiscardListedTrash(DiscardListedTrash(request, listing_time)) => {
+                encode_response::<DiscardListedTrash>(
+                    Box::pin(self.discard_trash(request, Some(listing_time))).await?,
+                )
+            }
+            Request::RemoveEntry(RemoveEntry(request, directory, remover)) => encode_response::<RemoveEntry>(
+                self.remove_name(Change::RemoveEntry(request, directory, remover)).await?,
+            ),
             Request::Undelete(request) => {
                 encode_response::<Undelete>(Box::pin(self.undelete_files(request)).await?)
             }
             Request::DiscardTrash(request) => {
-                encode_response::<DiscardTrash>(Box::pin(self.discard_trash(request)).await?)
+                encode_response::<DiscardTrash>(Box::pin(self.discard_trash(request, None)).await?)
             }
             Request::GetQuotas(request) => encode_response::<GetQuotas>(self.get_quotas(request).await?),
             Request::GetCapacity(_) => {

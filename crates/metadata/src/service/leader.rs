@@ -218,7 +218,7 @@ impl Leader {
             transport.clone(),
             store.clone(),
             sessions.clone(),
-            get_owner,
+            (get_owner, crate::namespace::trash::is_in_trash),
             key.clone(),
             options.controller.clone(),
         )?;
@@ -259,7 +259,7 @@ impl Leader {
             snapshots: Snapshots::default(),
             removed_files: Mutex::default(),
             access_times: AccessTimes::new(resolution_seconds),
-            trash: Trash::new(options.trash_retention.unwrap_or(crate::DEFAULT_TRASH_RETENTION)),
+            trash: Trash::new(options),
             initial_revoked_names,
         }))
     }

@@ -58,6 +58,7 @@ impl Conflicts {
     pub fn from_change(change: &Change) -> Option<Self> {
         let (file, names) = match change {
             Change::Create(Create { parent, name, .. }) | Change::Unlink(Unlink { parent, name, .. })
+            | Change::RemoveEntry(Unlink { parent, name, .. }, ..)
             | Change::RemoveDirectory(Unlink { parent, name, .. }, _) => {
                 (None, vec![(*parent, name.clone())])
             }
@@ -103,6 +104,10 @@ impl Conflicts {
             | Change::DeleteOrphans(_)
             | Change::TrashOrphans(_)
             | Change::EvictTrash(_)
+            | Change::EvictFiles(..)
+            | Change::DeleteOrphanInodes(_)
+            | Change::DiscardListedTrash(..)
+            | Change::SetTrashRetention(_)
             // A recall would discard the caches of a job that has just begun to read.
             | Change::RecordAccessTimes(_)
             | Change::AddPolicy(_)
@@ -133,6 +138,7 @@ impl Conflicts {
                     | Change::PurgeFiles(..)
                     | Change::RenameOverClosedFile(..)
                     | Change::RemoveDirectory(..)
+                    | Change::RemoveEntry(..)
                     | Change::ReplaceDirectory(..)
             ),
             request: change.get_request_id(),

@@ -18,6 +18,7 @@ mod leader;
 mod leases;
 mod maintenance;
 mod monitoring;
+mod orphans;
 mod own_changes;
 mod ownership;
 mod page_leases;
@@ -34,6 +35,7 @@ mod server_credentials;
 mod sessions;
 mod shared_sizes;
 mod trash;
+mod trash_retention;
 mod truncate_gates;
 mod upgrade;
 
@@ -234,6 +236,9 @@ impl Replica {
             }
             MetadataRequest::Version(VersionRequest::GetReplicaVersion(_)) => {
                 Ok(Frame::encode(&Ok::<_, MetadataError>(stripefs_layout::ClusterVersion::CURRENT)))
+            }
+            MetadataRequest::Version(VersionRequest::GetTrashRetention(_)) => {
+                Ok(Frame::encode(&Ok::<_, MetadataError>(self.options.get_trash_retention())))
             }
             request => {
                 if matches!(request, MetadataRequest::Session(SessionRequest::WaitForLeadership(_))) {

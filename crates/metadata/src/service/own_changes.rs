@@ -40,6 +40,9 @@ impl Leader {
             NamespaceChange::RemoveDirectory(request, directory) => {
                 self.remove_name(Change::RemoveDirectory(request, directory)).await?
             }
+            NamespaceChange::RemoveEntry(request, directory, remover) => {
+                self.remove_name(Change::RemoveEntry(request, directory, remover)).await?
+            }
             NamespaceChange::ReplaceDirectory(request, directory) => {
                 self.replace_directory(request, directory).await?
             }

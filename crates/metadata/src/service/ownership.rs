@@ -40,6 +40,7 @@ fn get_actors(request: &MetadataRequest) -> (Option<SessionId>, Option<LeaseHold
             NamespaceChange::Unlink(_)
             | NamespaceChange::Rename(_)
             | NamespaceChange::RemoveDirectory(..)
+            | NamespaceChange::RemoveEntry(..)
             | NamespaceChange::ReplaceDirectory(..) => (None, Some(*holder)),
         },
         Version(VersionRequest::ReportClientVersion(report)) => (Some(report.session), None),

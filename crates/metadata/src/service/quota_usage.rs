@@ -1,5 +1,6 @@
 //! Brings the recorded usage up to date: counts existing files, and measures unsealed ones on their targets.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::{join_all, join3};
@@ -8,13 +9,17 @@ use stripefs_consensus::View;
 use stripefs_controller_state::get_file_summary;
 use stripefs_controller_state::record::tables::PENDING_FILES;
 use stripefs_layout::FileId;
-use stripefs_protocol::metadata::{ALLOWANCE_DURATION, QuotaSubject, Rename, RenameMode, SetAttributes};
+use stripefs_protocol::metadata::{
+    ALLOWANCE_DURATION, QuotaSubject, Rename, RenameMode, SetAttributes, Undelete,
+};
 use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
 use super::Leader;
 use super::quotas::exceeds_limit;
 use crate::failure::Result;
 use crate::namespace::directory::find_named_files;
+use crate::namespace::find_inode;
+use crate::namespace::trash::find_trashed_inode;
 use crate::quota::{
     QuotaRecord, UsageSample, get_file_usage, has_limits, list_charged_orphans, list_entry_trees,
     list_subjects,
@@ -29,6 +34,37 @@ const ALLOWANCE_TIMEOUT: Duration =
 /// Bounds the wait of a rename or a change of the owner for closes.
 const CLOSE_TIMEOUT: Duration = SESSION_POLL_INTERVAL.saturating_mul(3);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+const SEAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What a command is about to charge to further subjects.
+#[derive(Clone, Copy)]
+enum Transfer {
+    File(FileId),
+    Bytes(u64),
+}
+
+/// Returns what the undelete of `files` into `directory` adds to each subject.
+fn sum_undeleted_bytes(
+    view: &dyn View,
+    directory: FileId,
+    files: &[FileId],
+) -> Result<BTreeMap<QuotaSubject, u64>> {
+    let (trees, mut sums) =
+        (list_entry_trees(view, directory)?.unwrap_or_default(), BTreeMap::<_, u64>::new());
+    for &file in files {
+        let inode = find_trashed_inode(view, file)?
+            .map_or_else(|| find_inode(view, file), |inode| Ok(Some(inode)))?;
+        let Some((inode, summary)) = inode.zip(get_file_summary(view, file)?) else { continue };
+        let (old_subjects, charged_bytes) = (list_subjects(view, file)?, get_file_usage(view, file)?.bytes);
+        let owners = [QuotaSubject::User(inode.uid), QuotaSubject::Group(inode.gid)];
+        for subject in trees.iter().copied().map(QuotaSubject::Tree).chain(owners) {
+            let old_bytes = if old_subjects.contains(&subject) { charged_bytes } else { 0 };
+            let sum = sums.entry(subject).or_default();
+            *sum = sum.saturating_add(summary.stored_bytes.max(charged_bytes) - old_bytes);
+        }
+    }
+    Ok(sums)
+}
 
 fn is_unsealed(view: &dyn View, file: FileId) -> Result<bool> {
     Ok(get_file_summary(view, file)?.is_some_and(|summary| !summary.is_exact))
@@ -125,20 +161,23 @@ impl Leader {
         self.with_sessions(|table| !table.may_have_unknown_writers() && !table.locks.is_locked(file))
     }
 
-    /// Precedes a command that moves `file` to `subjects`. If their limits may refuse it, this measures their open files
+    /// Precedes a command that moves `transfer` to `subjects`. If their limits may refuse it, this measures their open files
     /// and waits for the reports of earlier closes.
     async fn prepare_transfer(
         &self,
-        file: FileId,
+        transfer: Transfer,
         subjects: Vec<QuotaSubject>,
         replaced_file: Option<FileId>,
     ) -> Result<()> {
         let load_quotas = |mut subjects: Vec<QuotaSubject>| {
             self.read_applied_rows(move |view| {
-                let old_subjects = list_subjects(view, file)?;
+                let (old_subjects, bytes) = match transfer {
+                    Transfer::File(file) => (list_subjects(view, file)?, get_file_usage(view, file)?.bytes),
+                    Transfer::Bytes(bytes) => (Vec::new(), bytes),
+                };
                 subjects.retain(|subject| !old_subjects.contains(subject));
                 let quotas = subjects.into_iter().map(|subject| Ok(QuotaRecord::load_record(view, subject)?));
-                Ok((quotas.collect::<Result<Vec<_>>>()?, get_file_usage(view, file)?.bytes))
+                Ok((quotas.collect::<Result<Vec<_>>>()?, bytes))
             })
         };
         let deadline = self.runtime.get_boot_time() + CLOSE_TIMEOUT;
@@ -210,19 +249,51 @@ impl Leader {
         let is_tracked = |&file: &FileId| self.quotas.table.lock().get_subjects(file).is_some();
         self.measure_files(Vec::from_iter(source.into_iter().chain(destination).filter(is_tracked))).await?;
         if let Some(file) = destination.filter(|_| request.mode == RenameMode::Exchange) {
-            self.prepare_transfer(file, old_trees.into_iter().map(QuotaSubject::Tree).collect(), None)
-                .await?;
+            self.prepare_transfer(
+                Transfer::File(file),
+                old_trees.into_iter().map(QuotaSubject::Tree).collect(),
+                None,
+            )
+            .await?;
         }
         let Some(source) = source.filter(|_| !new_trees.is_empty()) else {
             return Ok(Change::Rename(request));
         };
         let replaced_file = destination.filter(|_| request.mode == RenameMode::Replace);
-        self.prepare_transfer(source, new_trees.into_iter().map(QuotaSubject::Tree).collect(), replaced_file)
-            .await?;
+        self.prepare_transfer(
+            Transfer::File(source),
+            new_trees.into_iter().map(QuotaSubject::Tree).collect(),
+            replaced_file,
+        )
+        .await?;
         Ok(match destination.filter(|&file| self.is_closed(file)) {
             Some(file) => Change::RenameOverClosedFile(request, file),
             None => Change::Rename(request),
         })
+    }
+
+    /// Like [`Self::prepare_rename`], for files that return from the trash.
+    pub async fn prepare_undelete(&self, Undelete { directory, entries, .. }: &Undelete) -> Result<()> {
+        if !self.quotas.get_revision().has_limits {
+            return Ok(());
+        }
+        let (directory, files) = (*directory, Vec::from_iter(entries.iter().map(|&(file, _)| file)));
+        // The command charges the bytes in each record, which only a seal updates.
+        let deadline = self.runtime.get_boot_time() + CLOSE_TIMEOUT;
+        for &file in &files {
+            let awaits_seal = move |view: &dyn View| {
+                Ok(is_unsealed(view, file)? && find_trashed_inode(view, file)?.is_some())
+            };
+            while self.runtime.get_boot_time() < deadline && self.read_applied_rows(awaits_seal).await? {
+                self.controller.request_seal(file);
+                self.runtime.sleep(SEAL_POLL_INTERVAL).await;
+            }
+        }
+        let sums = self.read_applied_state(move |view| sum_undeleted_bytes(view, directory, &files)).await?;
+        for (subject, bytes) in sums {
+            self.prepare_transfer(Transfer::Bytes(bytes), vec![subject], None).await?;
+        }
+        Ok(())
     }
 
     /// Like [`Self::prepare_rename`], for a new owner or group.
@@ -236,7 +307,8 @@ impl Leader {
             self.measure_files([*file]).await?;
         }
         if owners != [None; 2] && self.quotas.get_revision().has_limits {
-            self.prepare_transfer(*file, owners.into_iter().flatten().collect(), None).await?;
+            self.prepare_transfer(Transfer::File(*file), owners.into_iter().flatten().collect(), None)
+                .await?;
         }
         Ok(())
     }

@@ -1,25 +1,28 @@
-//! Puts closed orphans into the trash, keeps the trash within its limits, and answers the requests that change it.
+//! Keeps the trash within its limits, and answers the requests that change it.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use stripefs_consensus::{StoreError, View};
 use stripefs_controller::Controller;
-use stripefs_controller_state::record::tables::{DAMAGED_FILES, FAILED_RESTORES, FILES};
+use stripefs_controller_state::record::tables::DAMAGED_FILES;
 use stripefs_layout::{BootTime, FileId, Timestamp};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{DiscardTrash, ListTrash, MetadataError, TrashPage, Undelete};
+use stripefs_protocol::metadata::{DiscardTrash, ListTrash, MetadataError, RemovalPage, Undelete};
 
 use super::Leader;
+use super::orphans::MAX_DEFERRAL;
 use crate::failure::Result;
 use crate::namespace::trash::{
-    Account, Resource, TrashedOrphan, find_removal_time, list_accounts, list_trash, select_evictions,
+    Account, AccountKey, EvictionReason, QueuedFile, Resource, find_removal_service_time, list_accounts,
+    list_expired_files, list_trash, select_evictions,
 };
 use crate::state::Change;
 use crate::state::service_clock::get_service_time;
-use crate::state::tables::{ORPHANS, TRASH, get_counters};
+use crate::state::tables::{ORPHANS, get_counters};
+use crate::{MetadataOptions, TrashDefect};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 const EVICTION_BATCH_SIZE: usize = 512;
@@ -27,15 +30,24 @@ const EVICTION_BATCH_SIZE: usize = 512;
 const MIN_ENTRY_LIMIT: u64 = 10_000_000;
 const ENTRY_LIMIT_DIVISOR: u64 = 20;
 
+/// Files with their removal times.
+type Candidates = Vec<(FileId, Timestamp)>;
+
+#[derive(Default)]
 pub(super) struct Trash {
-    retention: Duration,
+    pub configured_retention: Duration,
+    defect: Option<TrashDefect>,
+    pub retention: Mutex<Option<Duration>>,
+    /// Orphans that could be neither moved to the trash nor deleted, by the time of their next attempt.
+    pub deferred_orphans: Mutex<BTreeSet<(BootTime, FileId)>>,
     /// Held from a read of the accounts until the controller has their sums.
     publication_lock: tokio::sync::Mutex<()>,
 }
 
 impl Trash {
-    pub fn new(retention: Duration) -> Self {
-        Self { retention, publication_lock: Default::default() }
+    pub fn new(options: &MetadataOptions) -> Self {
+        let defect = options.trash_defect.filter(|_| cfg!(feature = "fault-injection"));
+        Self { configured_retention: options.get_trash_retention(), defect, ..Self::default() }
     }
 }
 
@@ -57,102 +69,95 @@ pub(super) fn publish_pool_bytes(view: &dyn View, controller: &Controller) -> Re
     Ok(())
 }
 
-/// `status` and `fsck` would report such a file, although nobody can name it. An import's fill also fails while its
-/// source is unmounted, which loses nothing.
-fn is_unreadable(view: &dyn View, file: FileId) -> Result<bool> {
-    let is_reported =
-        DAMAGED_FILES.get_row(view, &file)?.is_some() || FAILED_RESTORES.get_row(view, &file)?.is_some();
-    Ok(is_reported
-        && FILES.get_row(view, &file)?.is_some_and(|record| record.get_imported_source().is_none()))
+fn group_by_resource(accounts: &[(AccountKey, Account)]) -> impl Iterator<Item = &[(AccountKey, Account)]> {
+    accounts.chunk_by(|(first, _), (second, _)| first.0 == second.0)
 }
 
-/// The next files to evict.
-struct EvictionSearch {
-    controller: Arc<Controller>,
-    retention: Duration,
+fn convert_to_candidates(files: impl IntoIterator<Item = QueuedFile>) -> Candidates {
+    files.into_iter().map(|queued| (queued.file, queued.removal_time)).collect()
+}
+
+/// Returns the next files that have expired, or else that exceed a limit. Expired files may end that excess.
+fn find_eviction(
+    view: &dyn View,
+    controller: &Controller,
+    retention: Option<Duration>,
     boot_time: BootTime,
-    /// Files that are evicted if they are in the trash.
-    named_files: Vec<FileId>,
+) -> Result<Option<(EvictionReason, Candidates)>> {
+    let (accounts, now) = (list_accounts(view)?, get_service_time(view, boot_time)?);
+    if let Some(retention) = retention.filter(|&retention| retention <= now) {
+        let files = list_expired_files(view, &accounts, now - retention, EVICTION_BATCH_SIZE)?;
+        if !files.is_empty() {
+            return Ok(Some((EvictionReason::Expired(retention), convert_to_candidates(files))));
+        }
+    }
+    for accounts in group_by_resource(&accounts) {
+        let resource = &accounts[0].1.resource;
+        let limit = match resource {
+            Resource::Entries => MIN_ENTRY_LIMIT.max(get_counters(view)?.file_count / ENTRY_LIMIT_DIVISOR),
+            Resource::Pool(pool) => controller.get_trash_limit(pool, 0),
+        };
+        let files = select_evictions(view, accounts, limit, EVICTION_BATCH_SIZE)?;
+        if !files.is_empty() {
+            return Ok(Some((EvictionReason::Limit(resource.clone(), limit), convert_to_candidates(files))));
+        }
+    }
+    Ok(None)
 }
 
-impl EvictionSearch {
-    fn list_candidates(&self, view: &dyn View) -> Result<Vec<(FileId, Timestamp)>> {
-        let mut queued_files = Vec::new();
-        let (accounts, now) = (list_accounts(view)?, get_service_time(view, self.boot_time)?);
-        let has_expired = |queue_time| now.saturating_sub(queue_time) >= self.retention;
-        for (key, account) in &accounts {
-            let limit = EVICTION_BATCH_SIZE - queued_files.len();
-            if account.resource == Resource::Entries && limit > 0 && has_expired(account.first_time) {
-                let files = account.list_files(view, *key, limit)?;
-                queued_files.extend(files.into_iter().take_while(|queued| has_expired(queued.queue_time)));
-            }
+fn select_for_shortages(view: &dyn View, controller: &Controller) -> Result<Candidates> {
+    let mut accounts = list_accounts(view)?;
+    accounts.retain(|(_, account)| account.resource != Resource::Entries);
+    let list_files = |count| {
+        let (mut files, mut listed_files) = (Vec::new(), BTreeSet::new());
+        for accounts in group_by_resource(&accounts) {
+            let queue = select_evictions(view, accounts, 0, count)?.into_iter();
+            files.extend(
+                queue
+                    .filter(|queued| listed_files.insert(queued.file))
+                    .map(|queued| (queued.file, queued.amount)),
+            );
         }
-        for accounts in accounts.chunk_by(|(first, _), (second, _)| first.0 == second.0) {
-            let limit = match &accounts[0].1.resource {
-                Resource::Entries => {
-                    MIN_ENTRY_LIMIT.max(get_counters(view)?.file_count / ENTRY_LIMIT_DIVISOR)
-                }
-                Resource::Pool(pool) => self.controller.get_trash_limit(pool, 0),
+        Ok(files)
+    };
+    crate::namespace::trash::list_removal_times(
+        view,
+        controller.select_trash_for_shortages(view, &list_files)?,
+    )
+}
+
+/// Returns the files that `defect` evicts without a valid reason.
+fn list_wrong_evictions(
+    view: &dyn View,
+    defect: TrashDefect,
+    own_retention: Duration,
+    retention: Option<Duration>,
+    boot_time: BootTime,
+) -> Result<Candidates> {
+    let (now, mut files) = (get_service_time(view, boot_time)?, Vec::new());
+    for (key, account) in list_accounts(view)? {
+        account.visit_files(view, key, |queued| {
+            let age = now.saturating_sub(queued.queue_time);
+            let is_evicted = match defect {
+                TrashDefect::UseOwnRetention => age >= own_retention && Some(own_retention) != retention,
+                TrashDefect::ExpireNonEmptyDirectory => retention.is_some_and(|retention| age >= retention),
+                TrashDefect::EvictDamagedFile => DAMAGED_FILES.get_row(view, &queued.file)?.is_some(),
             };
-            // Expired files may end the excess.
-            if queued_files.is_empty() {
-                queued_files = select_evictions(view, accounts, limit, EVICTION_BATCH_SIZE)?;
-            }
-        }
-        let mut candidates =
-            Vec::from_iter(queued_files.iter().map(|queued| (queued.file, queued.removal_time)));
-        for &file in self.named_files.iter().filter(|_| !accounts.is_empty()) {
-            candidates.extend(find_removal_time(view, file)?.map(|time| (file, time)));
-        }
-        Ok(candidates)
+            files.extend((is_evicted && account.resource == Resource::Entries).then_some(queued));
+            Ok(true)
+        })?;
     }
+    Ok(convert_to_candidates(files))
 }
 
 impl Leader {
-    async fn publish_trash_bytes(&self) {
+    pub async fn publish_trash_bytes(&self) {
         let _guard = self.trash.publication_lock.lock().await;
         let publish = || {
             let controller = self.controller.clone();
             self.read_applied_state(move |view| Ok(publish_pool_bytes(view, &controller)?))
         };
         self.retry_until_success("trash account", publish).await;
-    }
-
-    /// Moves those of `files` into the trash that it takes, and returns the others. Nobody may be able to open them.
-    pub async fn trash_closed_orphans(&self, files: &[FileId]) -> Vec<FileId> {
-        if files.is_empty() || self.trash.retention.is_zero() {
-            return files.to_vec();
-        }
-        let list_candidates = || {
-            let files = files.to_vec();
-            self.read_applied_state(move |view| {
-                let mut candidates = Vec::new();
-                for file in files {
-                    let is_kept = TRASH.get_row(view, &file)?.is_some() && !is_unreadable(view, file)?;
-                    candidates.extend(is_kept.then_some(file));
-                }
-                Ok(candidates)
-            })
-        };
-        let candidates = self.retry_until_success("trash selection", list_candidates).await;
-        let fitting_files = self.controller.measure_trash_candidates(&candidates).await;
-        let orphans = Vec::from_iter(
-            fitting_files.into_iter().map(|(file, pool_bytes)| TrashedOrphan { file, pool_bytes }),
-        );
-        let mut trashed_files =
-            std::collections::BTreeSet::from_iter(orphans.iter().map(|orphan| orphan.file));
-        if !orphans.is_empty() {
-            let commit = || self.commit_change::<Vec<FileId>>(Change::TrashOrphans(orphans.clone()));
-            for file in self.retry_until_success("move to the trash", commit).await {
-                trashed_files.remove(&file);
-            }
-            // A write that lacks space must find the bytes in one of the two accounts.
-            self.publish_trash_bytes().await;
-            let trashed_files = Vec::from_iter(trashed_files.iter().copied());
-            trashed_files.iter().for_each(|&file| self.controller.notify_file_trashed(file));
-            self.with_sessions(|table| table.locks.end_deletion(&trashed_files));
-        }
-        files.iter().copied().filter(|file| !trashed_files.contains(file)).collect()
     }
 
     /// Commits `change`, which deletes files from the trash, and queues the deletion of their data.
@@ -167,67 +172,94 @@ impl Leader {
         self.read_applied_state(move |view| Ok(publish_pool_bytes(view, &controller)?)).await
     }
 
-    /// Returns whether it has evicted any file. `cursors` continue the scans for unreadable files.
-    async fn evict_next_files(&self, cursors: &parking_lot::Mutex<[Option<FileId>; 2]>) -> Result<bool> {
-        let mut search = EvictionSearch {
-            controller: self.controller.clone(),
-            retention: self.trash.retention,
-            boot_time: self.runtime.get_boot_time(),
-            named_files: self.controller.take_unmovable_files(),
+    async fn evict_files(&self, reason: EvictionReason, candidates: Candidates) -> Result<()> {
+        let change = match self.controller.get_cluster_version().is_current() {
+            true => Change::EvictFiles(reason, candidates),
+            false => Change::EvictTrash(candidates),
         };
-        let [last_damaged, last_failed] = *cursors.lock();
-        let read = move |view: &dyn View| {
-            let damaged = DAMAGED_FILES.scan_rows(view, &(), last_damaged.as_ref(), EVICTION_BATCH_SIZE)?;
-            let failed = FAILED_RESTORES.scan_rows(view, &(), last_failed.as_ref(), EVICTION_BATCH_SIZE)?;
-            let pages: [Vec<_>; 2] =
-                [damaged.iter().map(|row| row.0).collect(), failed.iter().map(|row| row.0).collect()];
-            for &file in pages.iter().flatten() {
-                if find_removal_time(view, file)?.is_some() && is_unreadable(view, file)? {
-                    search.named_files.push(file);
-                }
+        self.commit_trash_deletion(change).await
+    }
+
+    /// Returns whether it has evicted any file for its age or a limit.
+    async fn evict_next_files(&self) -> Result<bool> {
+        if self.controller.has_trash_requests() {
+            let controller = self.controller.clone();
+            let candidates =
+                self.read_applied_state(move |view| select_for_shortages(view, &controller)).await?;
+            for batch in candidates.chunks(EVICTION_BATCH_SIZE) {
+                self.evict_files(EvictionReason::Shortage, batch.to_vec()).await?;
             }
-            Ok((search.list_candidates(view)?, pages.map(|page| page.get(EVICTION_BATCH_SIZE - 1).copied())))
-        };
-        let (candidates, next_cursors) = self.read_applied_state(read).await?;
-        *cursors.lock() = next_cursors;
-        if candidates.is_empty() {
-            return Ok(false);
         }
-        self.commit_trash_deletion(Change::EvictTrash(candidates)).await.map(|()| true)
+        let (controller, retention) = (self.controller.clone(), self.get_trash_retention());
+        let boot_time = self.runtime.get_boot_time();
+        if let Some(defect) = self.trash.defect {
+            let own_retention = self.trash.configured_retention;
+            let read = move |view: &dyn View| {
+                list_wrong_evictions(view, defect, own_retention, retention, boot_time)
+            };
+            self.commit_trash_deletion(Change::EvictTrash(self.read_applied_state(read).await?)).await?;
+        }
+        let read = move |view: &dyn View| find_eviction(view, &controller, retention, boot_time);
+        let Some((reason, candidates)) = self.read_applied_state(read).await? else { return Ok(false) };
+        self.evict_files(reason, candidates).await.map(|()| true)
     }
 
     /// Runs until it is dropped.
     pub async fn maintain_trash(&self) {
-        let cursors = Default::default();
         loop {
             _ = self.runtime.run_with_timeout(REVIEW_INTERVAL, self.controller.wait_for_trash_change()).await;
-            self.controller.end_trash_shortages();
             // A leader whose state may be rolled back must delete nothing.
             if self.controller.check_verification().await.is_ok() {
-                while self.retry_until_success("trash eviction", || self.evict_next_files(&cursors)).await {}
+                while self.retry_until_success("trash eviction", || self.evict_next_files()).await {}
             }
         }
     }
 
     /// The record of a file that was written just before its removal has no size yet, so its objects are asked.
-    pub async fn list_trash(&self, request: ListTrash) -> Result<TrashPage> {
+    pub async fn list_trash(&self, request: ListTrash) -> Result<RemovalPage> {
         let boot_time = self.runtime.get_boot_time();
         let read = self.read_applied_state(move |view| list_trash(view, &request, boot_time));
-        let (mut page, unsealed_indexes) = self.run_with_confirmation(read).await?;
+        let (mut reply, unsealed_indexes) = self.run_with_confirmation(read).await?;
+        let page = &mut reply.page;
         let queries =
             unsealed_indexes.iter().map(|&index| self.controller.query_file_totals(page.entries[index].file));
         for (&index, totals) in unsealed_indexes.iter().zip(join_all(queries).await) {
             let entry = &mut page.entries[index];
             entry.size = totals.map_or(entry.size, |totals| totals.size);
         }
-        Ok(page)
+        Ok(reply)
     }
 
-    pub async fn discard_trash(&self, request: DiscardTrash) -> Result<()> {
-        self.commit_trash_deletion(Change::DiscardTrash(request)).await
+    /// Skips the files that were removed after the service time `listing_time`.
+    pub async fn discard_trash(
+        &self,
+        mut request: DiscardTrash,
+        listing_time: Option<Duration>,
+    ) -> Result<()> {
+        let change = match listing_time {
+            Some(time) if self.controller.get_cluster_version().is_current() => {
+                Change::DiscardListedTrash(request, time)
+            }
+            Some(time) => {
+                let filter_files = move |view: &dyn View| {
+                    for file in std::mem::take(&mut request.files) {
+                        let is_listed =
+                            find_removal_service_time(view, file)?.is_some_and(|removal| removal <= time);
+                        request.files.extend(is_listed.then_some(file));
+                    }
+                    Ok(request)
+                };
+                Change::DiscardTrash(self.read_applied_state(filter_files).await?)
+            }
+            None => Change::DiscardTrash(request),
+        };
+        self.commit_trash_deletion(change).await?;
+        self.queue_deferred_orphans(MAX_DEFERRAL);
+        Ok(())
     }
 
     pub async fn undelete_files(&self, request: Undelete) -> Result<()> {
+        self.prepare_undelete(&request).await?;
         let files = Vec::from_iter(request.entries.iter().map(|&(file, _)| file));
         // These locks keep an orphan from being selected for its deletion until the command is applied.
         let grants = self.with_sessions(|table| {

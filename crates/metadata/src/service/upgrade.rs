@@ -46,6 +46,9 @@ impl Leader {
             VersionRequest::GetReplicaVersion(_) => {
                 encode_response::<GetReplicaVersion>(ClusterVersion::CURRENT)
             }
+            VersionRequest::GetTrashRetention(_) => {
+                encode_response::<GetTrashRetention>(self.trash.configured_retention)
+            }
             VersionRequest::GetClusterVersion(_) => {
                 self.confirm_term().await?;
                 encode_response::<GetClusterVersion>(self.controller.get_cluster_version())

@@ -31,8 +31,8 @@ use stripefs_layout::{BootTime, ClientId, ClusterVersion, FileId, ServerId, Sess
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
     AddPolicy, Create, DiscardTrash, FileError, Link, MetadataError, Name, OpenSession, PauseMigrations,
-    PolicyRun, RemovePolicy, Rename, RequestId, ResetTimes, RunPolicy, SetAttributes, SetCopyCount,
-    SetExtendedAttribute, SetFileLock, SetJobLimits, SetQuota, SetStriping, StartArchiveAction,
+    PolicyRun, RemovalCause, RemovePolicy, Remover, Rename, RequestId, ResetTimes, RunPolicy, SetAttributes,
+    SetCopyCount, SetExtendedAttribute, SetFileLock, SetJobLimits, SetQuota, SetStriping, StartArchiveAction,
     StartMigration, Undelete, Unlink,
 };
 use tables::{CAPABILITY_KEY, LEADER_TERM};
@@ -141,6 +141,15 @@ pub(crate) enum Change {
     /// Like `PurgeFiles` for the other actions, which recall no leases.
     QueuePolicyActions(policy::RunIdentity, policy::PolicyBatch),
     FinishPolicyRun(policy::RunIdentity, PolicyRun),
+    /// Like `Unlink`, or with a directory like `RemoveDirectory`. The trash records the remover.
+    RemoveEntry(Unlink, Option<FileId>, Remover),
+    /// Replaces `EvictTrash`, and rechecks the reason.
+    EvictFiles(trash::EvictionReason, Vec<(FileId, Timestamp)>),
+    /// Like `DiscardTrash`, but skips the files that were removed after this service time.
+    DiscardListedTrash(DiscardTrash, Duration),
+    /// The first half of `DeleteOrphans`, which leaves only the data.
+    DeleteOrphanInodes(Vec<FileId>),
+    SetTrashRetention(Duration),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -185,7 +194,7 @@ impl Change {
 
     fn list_removed_names(&self) -> Vec<(FileId, Name)> {
         match self {
-            Self::Unlink(request) | Self::RemoveDirectory(request, _) => {
+            Self::Unlink(request) | Self::RemoveDirectory(request, _) | Self::RemoveEntry(request, ..) => {
                 vec![(request.parent, request.name.clone())]
             }
             Self::Rename(request)
@@ -239,6 +248,8 @@ impl Change {
             | Self::RemovePolicy(RemovePolicy { id, .. })
             | Self::RunPolicy(RunPolicy { id, .. })
             | Self::DiscardTrash(DiscardTrash { id, .. })
+            | Self::DiscardListedTrash(DiscardTrash { id, .. }, _)
+            | Self::RemoveEntry(Unlink { id, .. }, ..)
             | Self::Undelete(Undelete { id, .. })
             | Self::SetFileLock { request: SetFileLock { id, .. }, .. } => Some(*id),
             Self::AddPolicy(request) => Some(request.id),
@@ -250,6 +261,9 @@ impl Change {
             | Self::DeleteOrphans(_)
             | Self::TrashOrphans(_)
             | Self::EvictTrash(_)
+            | Self::EvictFiles(..)
+            | Self::DeleteOrphanInodes(_)
+            | Self::SetTrashRetention(_)
             | Self::RecordAccessTimes(_)
             | Self::PurgeFiles(..)
             | Self::QueuePolicyActions(..)
@@ -349,6 +363,18 @@ fn check_deleted(view: &dyn View, directory: FileId) -> Result<()> {
     }
 }
 
+fn remove_entry(
+    transaction: &mut dyn Transaction,
+    request: &Unlink,
+    expected_directory: Option<FileId>,
+    cause: RemovalCause,
+    now: Timestamp,
+) -> Result<Bytes> {
+    let orphan = namespace::unlink_file(transaction, request, cause, now)?;
+    expected_directory.map(|directory| check_deleted(transaction, directory)).transpose()?;
+    Ok(encode_value(&orphan).into())
+}
+
 /// Returns the encoded response, and clears `is_final` if the request is to be tried again.
 fn apply_change(
     transaction: &mut dyn Transaction,
@@ -372,13 +398,15 @@ fn apply_change(
             Ok(encode_value(&attributes).into())
         }
         Change::Link(request) => encode_response(namespace::link_file(transaction, &request, now)),
-        Change::Unlink(request) => encode_response(namespace::unlink_file(transaction, &request, now)),
+        Change::Unlink(request) => remove_entry(transaction, &request, None, RemovalCause::Unknown, now),
         Change::Rename(request) | Change::RenameOverClosedFile(request, _) => {
             encode_response(namespace::rename_file(transaction, &request, now))
         }
         Change::RemoveDirectory(request, directory) => {
-            let orphan = namespace::unlink_file(transaction, &request, now)?;
-            encode_response(check_deleted(transaction, directory).map(|()| orphan))
+            remove_entry(transaction, &request, Some(directory), RemovalCause::Unknown, now)
+        }
+        Change::RemoveEntry(request, directory, remover) => {
+            remove_entry(transaction, &request, directory, RemovalCause::Process(remover), now)
         }
         Change::ReplaceDirectory(request, directory) => {
             let orphan = namespace::rename_file(transaction, &request, now)?;
@@ -442,8 +470,25 @@ fn apply_change(
             files.into_iter().try_for_each(|file| namespace::delete_orphan(transaction, file, now)),
         ),
         Change::TrashOrphans(orphans) => encode_response(trash::trash_orphans(transaction, orphans, now)),
-        Change::EvictTrash(files) => encode_response(trash::evict_files(transaction, &files)),
-        Change::DiscardTrash(request) => encode_response(trash::discard_files(transaction, &request)),
+        Change::EvictTrash(files) => encode_response(trash::evict_without_reason(transaction, &files)),
+        Change::EvictFiles(reason, files) => {
+            encode_response(trash::evict_files(transaction, &reason, &files))
+        }
+        Change::DiscardTrash(request) => {
+            encode_response(trash::discard_files(transaction, &request, Duration::MAX))
+        }
+        Change::DiscardListedTrash(request, listing_time) => {
+            encode_response(trash::discard_files(transaction, &request, listing_time))
+        }
+        Change::DeleteOrphanInodes(files) => encode_response(
+            files
+                .into_iter()
+                .try_for_each(|file| namespace::delete_orphan_inode(transaction, file).map(drop)),
+        ),
+        Change::SetTrashRetention(retention) => {
+            tables::TRASH_RETENTION.put_row(transaction, &(), &retention);
+            Ok(Bytes::new())
+        }
         Change::Undelete(request) => encode_response(trash::undelete_files(transaction, &request, now)),
         Change::RecordAccessTimes(files) => {
             encode_response(access_times::record_access_times(transaction, &files, now))

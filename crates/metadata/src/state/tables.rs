@@ -19,7 +19,7 @@ use super::sessions::SessionRecord;
 use crate::namespace::import_entries::ImportedInode;
 use crate::namespace::imports::ImportRecord;
 use crate::namespace::policy::Policy;
-use crate::namespace::trash::{Account, AccountKey, QueuedFile, TrashRecord};
+use crate::namespace::trash::{Account, AccountKey, DirectoryHistory, QueuedFile, TrashRecord};
 use crate::namespace::{Inode, StoredEntry};
 use crate::quota::{Charge, QuotaRecord};
 
@@ -82,6 +82,12 @@ pub(crate) const TRASH_ACCOUNTS: Table<AccountKey, Account> = Table::new(63);
 pub(crate) const SERVICE_CLOCK: Table<(), ServiceClock> = Table::new(67);
 /// The files of each account, numbered from the oldest.
 pub(crate) const TRASH_QUEUES: Table<(AccountKey, u64), QueuedFile> = Table::new(64);
+/// Omits the files whose cause is unknown.
+pub(crate) const TRASH_CAUSES: Table<FileId, stripefs_protocol::metadata::RemovalCause> = Table::new(110);
+/// By the trash key of the directory.
+pub(crate) const TRASH_HISTORIES: Table<FileId, DirectoryHistory> = Table::new(111);
+/// The longest retention of the replicas when all of them had last answered a leader.
+pub(crate) const TRASH_RETENTION: Table<(), std::time::Duration> = Table::new(112);
 pub(crate) const POLICIES: Table<Bytes, Policy> = Table::new(65);
 /// Since when opens set access times. A cluster that has never had an earlier version lacks this row.
 pub(crate) const ACCESS_TRACKING_START: Table<(), stripefs_layout::Timestamp> = Table::new(66);

@@ -76,7 +76,7 @@ define_settings!(MetadataSettings {
     /// How long after its last change a file is repacked, if that makes it smaller [default: 86400]
     #[arg(long = "repack-age", value_name = "SECONDS")]
     repack_age_seconds: Option<u32>,
-    /// How long a removed file can be recovered; 0 turns the trash off; set it on all replicas [default: 86400]
+    /// How long a removed file can be recovered; 0 turns the trash off; the longest of all replicas applies [default: 86400]
     #[arg(long = "trash-retention", value_name = "SECONDS")]
     trash_retention_seconds: Option<u32>,
     /// A directory that is the archive tier until `tier configure` sets one; set it on all replicas

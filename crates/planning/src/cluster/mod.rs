@@ -138,8 +138,7 @@ pub struct ClusterMap {
     pub reservations: Reservations,
     pending_frees: BTreeMap<TargetId, pending_frees::PendingFrees>,
     pub busy_targets: BusyTargets,
-    /// What the trash holds in each pool. A pool whose trash was just evicted for lack of space keeps an entry of 0.
-    pub trash_bytes: BTreeMap<Option<String>, u64>,
+    trash: trash::TrashSpace,
     /// As of the last tick.
     pub pools: BTreeMap<Option<String>, Pool>,
     /// The members of each of `pools`, in ascending order.

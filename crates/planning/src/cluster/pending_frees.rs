@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use stripefs_layout::TargetId;
 
 use super::{ClusterMap, Pool};
-use crate::space::TargetSpace;
+use crate::space::{Reservations, TargetSpace};
 
 /// The first heartbeat after a deletion may have been sent before it, the second has the new usage, and the reply to the
 /// third has the new budgets.
@@ -48,6 +48,32 @@ impl ClusterMap {
 
     pub fn get_retired_bytes(&self, target: TargetId) -> u64 {
         self.pending_frees.get(&target).map_or(0, |frees| frees.retired_bytes)
+    }
+
+    pub fn get_pending_frees(&self) -> Reservations {
+        let mut release = Reservations::default();
+        for (&target, frees) in
+            self.pending_frees.iter().filter(|(target, _)| self.targets.contains_key(*target))
+        {
+            release
+                .add_releasable_bytes(target, if self.is_reachable(target) { frees.sum_bytes() } else { 0 });
+        }
+        release
+    }
+
+    /// Returns the map in which the reachable targets have reported `release` as free, and have no pending frees.
+    pub fn assume_release(&self, release: &Reservations) -> Self {
+        let mut cluster = self.clone();
+        cluster.pending_frees.clear();
+        for (id, part) in release.list_reservations() {
+            if let Some(target) = cluster.targets.get_mut(&id).filter(|_| self.is_reachable(id)) {
+                let bytes = part.releasable_bytes.min(target.usage.stored_bytes);
+                target.usage.stored_bytes -= bytes;
+                target.usage.available_bytes = target.usage.available_bytes.saturating_add(bytes);
+            }
+        }
+        cluster.update_pools();
+        cluster
     }
 
     /// Returns by how much the reservations of `target` exceed what it has free, or is about to free.

@@ -201,12 +201,6 @@ impl ClusterMap {
         self.pools.values().any(|pool| pool.space.get_available_bytes() > 0)
     }
 
-    /// Returns whether a copy that lacks space in the target's pool should wait. That wait evicts the pool's trash.
-    pub fn expects_release(&self, target: TargetId) -> bool {
-        self.has_pending_release(target)
-            || self.trash_bytes.contains_key(&self.get_server(target).record.pool)
-    }
-
     /// Returns whether running copies or deletions are about to release space in the target's pool.
     pub fn has_pending_release(&self, target: TargetId) -> bool {
         let pool = self.get_pool(target);

@@ -100,6 +100,8 @@ pub enum NamespaceChange {
     /// See [`super::RemoveDirectory`].
     RemoveDirectory(Unlink, FileId),
     ReplaceDirectory(Rename, FileId),
+    /// See [`super::RemoveEntry`].
+    RemoveEntry(Unlink, Option<FileId>, super::Remover),
 }
 
 /// Makes `change` without waiting for the sender's own leases, which it has suspended.
@@ -143,6 +145,7 @@ impl NamespaceChange {
             | Self::Unlink(Unlink { id, .. })
             | Self::Rename(Rename { id, .. })
             | Self::RemoveDirectory(Unlink { id, .. }, _)
+            | Self::RemoveEntry(Unlink { id, .. }, ..)
             | Self::ReplaceDirectory(Rename { id, .. }, _)
             | Self::SetAttributes(SetAttributes { id, .. }) => *id,
         }
@@ -153,6 +156,7 @@ impl NamespaceChange {
         match self {
             Self::Create(Create { parent, name, .. })
             | Self::Unlink(Unlink { parent, name, .. })
+            | Self::RemoveEntry(Unlink { parent, name, .. }, ..)
             | Self::RemoveDirectory(Unlink { parent, name, .. }, _) => {
                 vec![(*parent, name.clone())]
             }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use stripefs_layout::{ClientId, FileId, Geometry, SessionId, Striping, Timestamp};
 
 use super::{
-    DiscardTrash, FindFiles, FindFilesExtended, FoundEntry, GetQuotas, LayoutGrant, ListTrash, MetadataError,
-    MetadataRequest, Undelete,
+    DiscardListedTrash, DiscardTrash, FindFiles, FindFilesExtended, FoundEntry, GetQuotas, LayoutGrant,
+    ListRemovals, ListTrash, MetadataError, MetadataRequest, RemoveEntry, Undelete,
 };
 use crate::{AccessMode, OpenPermit, define_requests};
 
@@ -58,6 +58,9 @@ define_requests! {
         DiscardTrash => (),
         FindFilesExtended => Vec<FoundEntry>,
         GetFileCapacity => Capacity,
+        RemoveEntry => (),
+        ListRemovals => super::RemovalPage,
+        DiscardListedTrash => (),
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{FileId, Timestamp};
 
-use super::{FileKind, Name, RequestId, User};
+use super::{FileKind, Name, RequestId, Unlink, User};
 
 /// The most files in one [`Undelete`] or [`DiscardTrash`]. Their names fit in an extended attribute.
 pub const MAX_TRASH_BATCH_SIZE: usize = 224;
@@ -70,3 +70,80 @@ pub struct DiscardTrash {
     pub user: User,
     pub files: Vec<FileId>,
 }
+
+/// Like [`DiscardTrash`], but skips the files whose [`TrashEntry::service_time`] is later than this one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiscardListedTrash(pub DiscardTrash, pub Duration);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remover {
+    /// Identifies a process, also among those that have had its process ID.
+    pub process: u64,
+    /// The directory was open, as it is while a program removes the names that it lists there.
+    pub is_directory_open: bool,
+}
+
+/// An [`Unlink`], or with a directory a [`super::RemoveDirectory`], whose remover the trash records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveEntry(pub Unlink, pub Option<FileId>, pub Remover);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RemovalCause {
+    /// A policy, a client of version 5, or a process that its mount cannot identify.
+    #[default]
+    Unknown,
+    Process(Remover),
+    /// Another file has replaced it.
+    Rename,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removal {
+    pub cause: RemovalCause,
+    pub service_time: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LossReason {
+    /// The name was not the file's last.
+    OtherLink,
+    Expired,
+    /// A limit of the trash, or a shortage.
+    Space,
+}
+
+/// A removed name that the trash cannot return.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LostFile {
+    pub name: Name,
+    pub removal: Removal,
+    pub reason: LossReason,
+    /// The earlier lost files of the same cause whose names are not kept.
+    pub further_count: u64,
+}
+
+/// Like [`ListTrash`], with what tells one removal from another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListRemovals(pub ListTrash);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RemovalPage {
+    pub page: TrashPage,
+    /// One for each entry of `page`.
+    pub causes: Vec<RemovalCause>,
+    /// The removal from which the directory was last undeleted. Its `is_directory_open` is that of the files that have
+    /// returned since. Only the first page has this and `lost_files`.
+    pub recovered_removal: Option<Removal>,
+    pub lost_files: Vec<LostFile>,
+}
+
+/// Converts the reply of a leader or a mount of version 5.
+impl From<TrashPage> for RemovalPage {
+    fn from(page: TrashPage) -> Self {
+        Self { causes: vec![RemovalCause::Unknown; page.entries.len()], page, ..Self::default() }
+    }
+}
+
+/// Returns the retention that the receiving metadata replica is configured with, whether or not it leads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetTrashRetention;

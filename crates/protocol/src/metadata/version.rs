@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{ClientId, ClusterVersion, SessionId, Timestamp};
 
-use super::{ClientDescription, MetadataError, MetadataRequest};
+use super::{ClientDescription, GetTrashRetention, MetadataError, MetadataRequest};
 use crate::define_requests;
 
 define_requests! {
@@ -17,6 +17,7 @@ define_requests! {
         GetUpgradeStatus => UpgradeStatus,
         FinalizeUpgrade => UpgradeStatus,
         ReportClock => Timestamp,
+        GetTrashRetention => std::time::Duration,
     }
 }
 

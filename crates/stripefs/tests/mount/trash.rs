@@ -72,3 +72,72 @@ fn undelete_recovers_any_version_that_a_rename_has_replaced() {
     }
     assert_contains(&cluster.run_failing_command("trash list log"), "not in a stripefs mount");
 }
+
+fn run_shell(directory: &SharedDirectory, script: &str) {
+    let mut command = std::process::Command::new("bash");
+    assert!(command.args(["-ec", script]).current_dir(directory.get_path(0, "")).status().unwrap().success());
+}
+
+fn list_names(directory: &SharedDirectory, path: &str) -> Vec<String> {
+    let entries = fs::read_dir(directory.get_path(1, path)).unwrap();
+    let mut names = Vec::from_iter(entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()));
+    names.sort();
+    names
+}
+
+#[test]
+fn undelete_of_a_removed_directory_omits_what_was_removed_before() {
+    let directory = SharedDirectory::create();
+    let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
+    run_shell(
+        &directory,
+        "mkdir -p run/old; cd run; touch db flag own old/file a b; rm flag; rm -r old; mv a b; mv b c",
+    );
+    fs::remove_file(directory.get_path(0, "run/own")).unwrap();
+    fs::remove_dir_all(directory.get_path(0, "run")).unwrap();
+    cluster.run_command(&format!("undelete {root}/run"));
+    assert_eq!(list_names(&directory, "run"), ["c", "db"]);
+    assert_contains(&cluster.run_failing_command(&format!("undelete {root}/run")), "only earlier removals");
+    cluster.run_command(&format!("undelete --all {root}/run"));
+    assert_eq!(list_names(&directory, "run"), ["b", "c", "db", "flag", "old", "own"]);
+}
+
+#[test]
+fn undelete_lists_several_removals_and_recovers_the_chosen_one() {
+    let directory = SharedDirectory::create();
+    let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
+    run_shell(&directory, "touch a1 a2 b; rm a1 a2; rm b");
+    let output = cluster.run_failing_command(&format!("undelete {root}"));
+    assert!(list_names(&directory, "").is_empty());
+    let row = output.lines().find(|line| line.ends_with("/a2")).unwrap_or_else(|| panic!("{output}"));
+    cluster.run_command(&format!("undelete --removal {} {root}", row.split_whitespace().next().unwrap()));
+    assert_eq!(list_names(&directory, ""), ["a1", "a2"]);
+}
+
+#[test]
+fn undelete_names_a_hard_link_and_follows_no_symbolic_link() {
+    let directory = SharedDirectory::create();
+    let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
+    run_shell(
+        &directory,
+        "mkdir target; touch target/file name; rm target/file name; ln -s target link; touch other; ln other name; rm name",
+    );
+    assert_contains(&cluster.run_failing_command(&format!("undelete {root}/name")), "it was a hard link");
+    assert_contains(&cluster.run_failing_command(&format!("undelete {root}/link")), "no such file");
+    assert!(list_names(&directory, "target").is_empty());
+}
+
+#[test]
+fn undelete_and_trash_empty_reach_files_deeper_than_path_max() {
+    let directory = SharedDirectory::create();
+    let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
+    let descend = |command: &str| {
+        format!("cd tree; name=$(printf %0250d 0); for _ in $(seq 40); do {command} cd $name; done")
+    };
+    run_shell(&directory, &format!("mkdir tree; ({}; echo data >file); rm -r tree", descend("mkdir $name;")));
+    assert_contains(&cluster.run_command(&format!("undelete {root}/tree")), "recovered: 42");
+    run_shell(&directory, &format!("{}; read -r line <file; [ $line = data ]; rm file", descend("")));
+    assert_eq!(list_trash(&directory, &root).len(), 1);
+    cluster.run_command(&format!("trash empty {root}"));
+    assert!(list_trash(&directory, &root).is_empty());
+}

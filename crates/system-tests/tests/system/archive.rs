@@ -281,7 +281,11 @@ async fn an_archive_copy_never_ends_within_an_append() {
 async fn a_dirty_copy_and_its_file_are_deleted_promptly_unless_the_tier_fails() {
     for restarts_in_outage in [false, true] {
         let fixture = Fixture::start().await;
-        let file_exists = async || fixture.client.get_archive_state(fixture.file.get_id()).await.is_ok();
+        // The inode is deleted first. The record keeps the replicas.
+        let file_exists = async || {
+            let view = fixture.cluster.consensus.get_view();
+            stripefs_controller_state::get_file_summary(&*view, fixture.file.get_id()).unwrap().is_some()
+        };
         fixture.run_action(ArchiveAction::Archive).await.unwrap();
         fixture.file.write_at(0, create_data(2, 1)).await.unwrap();
         fixture.file.close().await.unwrap();

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use stripefs_archive::TierFaults;
 use stripefs_client::*;
 use stripefs_engine::Store;
 use stripefs_metadata::MetadataOptions;
-use stripefs_protocol::metadata::{GetMigrations, QuotaSubject, SetQuota};
+use stripefs_protocol::metadata::{FinalizeUpgrade, GetMigrations, QuotaSubject, SetQuota};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
@@ -63,6 +64,33 @@ fn count_stored_bytes(cluster: &Cluster) -> u64 {
 
 fn assert_refusal<T: std::fmt::Debug>(result: Result<T>, expected: FileError) {
     assert!(matches!(result, Err(Error::File(error)) if error == expected), "{result:?}");
+}
+
+pub async fn run_archive_actions(client: &Client, file: FileId, actions: &[ArchiveAction]) {
+    let administration = client.get_administration();
+    for &action in actions {
+        let ids = vec![administration.start_archive_action(file, action, None).await.unwrap()];
+        let request = GetMigrations { ids, waits: true };
+        wait_until("it ends", async || {
+            administration.call(request.clone()).await.unwrap()[0].phase.has_ended()
+        })
+        .await;
+    }
+}
+
+async fn start_with_retention(seconds: u64, starts_unfinalized: bool) -> Cluster {
+    let trash_retention = Some(Duration::from_secs(seconds));
+    Cluster::start_with(
+        MetadataOptions { trash_retention, starts_unfinalized, ..Default::default() },
+        |_, _| {},
+    )
+    .await
+}
+
+async fn limit_bytes(client: &Client, subject: QuotaSubject, unit_count: u64) {
+    let build_call =
+        |id| SetQuota { id, subject, limit_bytes: Some(unit_count * UNIT), limit_file_count: None };
+    client.get_administration().call_with_id(build_call).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -149,14 +177,7 @@ async fn a_released_file_keeps_its_archive_copy_until_it_is_discarded() {
     let (client, shared) = create_shared_directory(&cluster).await;
     let file = write_file(&client, ALICE, "/shared/file", 5, 3).await;
     let administration = client.get_administration();
-    for action in [ArchiveAction::Archive, ArchiveAction::Release] {
-        let ids = vec![administration.start_archive_action(file, action, None).await.unwrap()];
-        let request = GetMigrations { ids, waits: true };
-        wait_until("it ends", async || {
-            administration.call(request.clone()).await.unwrap()[0].phase.has_ended()
-        })
-        .await;
-    }
+    run_archive_actions(&client, file, &[ArchiveAction::Archive, ArchiveAction::Release]).await;
     let has_copy = async || {
         let totals = administration.get_status().await.unwrap().tier.unwrap().totals;
         totals.archived_file_count + totals.released_file_count > 0
@@ -213,8 +234,7 @@ async fn a_quota_ignores_the_trash_and_limits_an_undelete() {
     let cluster = Cluster::start().await;
     let (client, shared) = create_shared_directory(&cluster).await;
     let subject = QuotaSubject::User(ALICE.uid);
-    let build_call = |id| SetQuota { id, subject, limit_bytes: Some(16 * UNIT), limit_file_count: None };
-    client.get_administration().call_with_id(build_call).await.unwrap();
+    limit_bytes(&client, subject, 16).await;
     let file = write_file(&client, ALICE, "/shared/first", 1, 10).await;
     client.unlink_file(ALICE, shared, b"first").await.unwrap();
     write_file(&client, ALICE, "/shared/second", 2, 10).await;
@@ -323,4 +343,177 @@ async fn an_outage_of_all_servers_under_a_new_leader_evicts_nothing() {
     reconnections.into_iter().for_each(|reconnect| reconnect());
     undelete_file(&client, ALICE, shared, file, "file").await.unwrap();
     assert_eq!(read_file(&client, "/shared/file").await, [(1, 4 * UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_directory_expires_only_with_its_last_file() {
+    for starts_unfinalized in [false, true] {
+        let cluster = start_with_retention(20, starts_unfinalized).await;
+        let (client, shared) = create_shared_directory(&cluster).await;
+        let run = client.create_path(ALICE, "/shared/run", 0o755, NewFile::Directory).await.unwrap().file;
+        let options = OpenOptions::for_creating(0o644);
+        let handle = client.open_path(ALICE, "/shared/run/output", &options).await.unwrap();
+        client.unlink_file(ALICE, run, b"output").await.unwrap();
+        client.remove_directory(ALICE, shared, b"run").await.unwrap();
+        // It is behind the directory in its owner's queue.
+        write_file(&client, ALICE, "/shared/later", 1, 1).await;
+        client.unlink_file(ALICE, shared, b"later").await.unwrap();
+        sleep_seconds(30).await;
+        handle.close().await.unwrap();
+        sleep_seconds(15).await;
+        assert_eq!(list_names(&client, ALICE, shared).await, ["run"]);
+        let query = TrashQuery { removed_directory: Some(run), ..Default::default() };
+        assert_eq!(client.list_trash(ALICE, shared, query).await.unwrap().entries.len(), 1);
+        sleep_seconds(10).await;
+        assert!(list_names(&client, ALICE, shared).await.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_restore_evicts_nothing() {
+    for fails_before_removal in [false, true] {
+        let cluster = Cluster::start().await;
+        let (client, shared) = create_shared_directory(&cluster).await;
+        let file = write_file(&client, ALICE, "/shared/file", 5, 3).await;
+        run_archive_actions(&client, file, &[ArchiveAction::Archive, ArchiveAction::Release]).await;
+        let objects = cluster.tier.with_objects(|objects| {
+            Vec::from_iter(
+                objects.extract_if(.., |key, _| !key.ends_with("marker") && !key.ends_with("manifest")),
+            )
+        });
+        if !fails_before_removal {
+            cluster.tier.set_faults(TierFaults { error_percent: 100, ..TierFaults::default() });
+        }
+        client.start_restore(file, None).await.unwrap();
+        sleep_seconds(5).await;
+        client.unlink_file(ALICE, shared, b"file").await.unwrap();
+        sleep_seconds(5).await;
+        cluster.tier.set_faults(TierFaults::default());
+        sleep_seconds(30).await;
+        let status = client.get_administration().get_status().await.unwrap();
+        assert_eq!((status.data.failed_restore_count, status.data.damaged_file_count), (0, 0));
+        assert!(status.tier.unwrap().failed_restores.is_empty());
+
+        undelete_file(&client, ALICE, shared, file, "file").await.unwrap();
+        let has_failure =
+            async || client.get_administration().get_status().await.unwrap().data.failed_restore_count > 0;
+        wait_until("the failure is reported", has_failure).await;
+        cluster.tier.with_objects(|remaining| remaining.extend(objects));
+        wait_until("the restore continues", async || !has_failure().await).await;
+        assert_eq!(read_file(&client, "/shared/file").await, [(5, 3 * UNIT)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_that_are_absent_for_a_while_evict_nothing() {
+    let mut cluster = Cluster::start().await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    let file = write_file(&client, ALICE, "/shared/file", 5, 3).await;
+    client.unlink_file(ALICE, shared, b"file").await.unwrap();
+    cluster.wait_until_quiescent().await;
+    let disks = Vec::from_iter(
+        cluster.disks.iter().cloned().enumerate().filter(|(_, disk)| disk.get_usage().stored_bytes > 0),
+    );
+    disks.iter().for_each(|&(index, _)| cluster.server_links[index].set_interceptor(|_| Fault::Refuse));
+    disks.iter().for_each(|&(index, _)| cluster.stop_server(get_address(index as u8 + 1)));
+    sleep_seconds(5).await;
+    for &(index, _) in &disks {
+        cluster.restart_server(index, stripefs_engine::MemoryStore::new(100 + index as u128)).await;
+    }
+    sleep_seconds(30).await;
+    let status = client.get_administration().get_status().await.unwrap().data;
+    assert_eq!((status.damaged_file_count, status.degraded_object_count), (0, 0), "{status:?}");
+    assert_eq!(list_names(&client, ALICE, shared).await, ["file"]);
+    for (index, disk) in disks {
+        cluster.stop_server(get_address(index as u8 + 1));
+        sleep_seconds(5).await;
+        cluster.restart_server(index, disk).await;
+    }
+    sleep_seconds(30).await;
+    undelete_file(&client, ALICE, shared, file, "file").await.unwrap();
+    assert_eq!(read_file(&client, "/shared/file").await, [(5, 3 * UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_leader_returns_a_file_whose_copy_is_being_deleted() {
+    for starts_unfinalized in [false, true] {
+        let cluster = start_with_retention(0, starts_unfinalized).await;
+        let (client, shared) = create_shared_directory(&cluster).await;
+        let file = write_file(&client, ALICE, "/shared/file", 5, 3).await;
+        run_archive_actions(&client, file, &[ArchiveAction::Archive]).await;
+        let handle = client.open_file(ALICE, file, libc::W_OK as u8).await.unwrap();
+        handle.write_at(0, create_data(6, 1)).await.unwrap();
+        handle.close().await.unwrap();
+        cluster.tier.set_faults(TierFaults { error_percent: 100, ..TierFaults::default() });
+        client.unlink_file(ALICE, shared, b"file").await.unwrap();
+        sleep_seconds(5).await;
+        // The next leader has a retention.
+        cluster.restart_metadata();
+        assert_refusal(
+            client.open_file(ROOT, file, libc::R_OK as u8).await.map(drop),
+            FileError::StaleHandle,
+        );
+        sleep_seconds(10).await;
+        assert!(list_names(&client, ALICE, shared).await.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_discard_skips_a_file_that_was_removed_again_after_its_listing() {
+    let cluster = start_with_retention(3600, true).await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    for name in ["before", "after"] {
+        let file = write_file(&client, ALICE, &format!("/shared/{name}"), 1, 1).await;
+        client.unlink_file(ALICE, shared, name.as_bytes()).await.unwrap();
+        let get_time = async || list_entries(&client, ALICE, shared).await[0].service_time;
+        let listing_time = get_time().await;
+        undelete_file(&client, ALICE, shared, file, name).await.unwrap();
+        client.unlink_file(ALICE, shared, name.as_bytes()).await.unwrap();
+        client.discard_listed_trash(ALICE, vec![file], listing_time).await.unwrap();
+        assert_eq!(list_names(&client, ALICE, shared).await, [name]);
+        client.discard_listed_trash(ALICE, vec![file], get_time().await).await.unwrap();
+        assert!(list_names(&client, ALICE, shared).await.is_empty());
+        assert!(client.get_administration().call(FinalizeUpgrade).await.unwrap().is_finalized());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_reaches_a_file_through_the_removed_directories_of_another_user() {
+    let cluster = Cluster::start().await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    for (path, mode) in [("/shared/tree", 0o755), ("/shared/tree/open", 0o777)] {
+        client.create_path(ALICE, path, mode, NewFile::Directory).await.unwrap();
+    }
+    write_file(&client, BOB, "/shared/tree/open/file", 4, 1).await;
+    for path in ["/shared/tree/open/file", "/shared/tree/open", "/shared/tree"] {
+        client.remove_path(ALICE, path).await.unwrap();
+    }
+    assert!(list_names(&client, CAROL, shared).await.is_empty());
+    let tree = list_entries(&client, BOB, shared).await[0].file;
+    assert_refusal(undelete_file(&client, CAROL, shared, tree, "tree").await, FileError::NotFound);
+    undelete_file(&client, BOB, shared, tree, "tree").await.unwrap();
+    let tree = client.look_up_name(BOB, shared, b"tree").await.unwrap();
+    assert_eq!((tree.uid, tree.mode), (ALICE.uid, 0o755));
+    let open = list_entries(&client, BOB, tree.file).await[0].file;
+    assert_refusal(undelete_file(&client, BOB, tree.file, open, "open").await, FileError::AccessDenied);
+    undelete_file(&client, ALICE, tree.file, open, "open").await.unwrap();
+    let open = client.resolve_path(BOB, "/shared/tree/open").await.unwrap();
+    assert_eq!(list_names(&client, BOB, open).await, ["file"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undelete_sees_the_current_usage_of_open_and_just_removed_files() {
+    let cluster = Cluster::start().await;
+    let (client, shared) = create_shared_directory(&cluster).await;
+    limit_bytes(&client, QuotaSubject::User(ALICE.uid), 1600).await;
+    let file = write_file(&client, ALICE, "/shared/file", 1, 60).await;
+    client.unlink_file(ALICE, shared, b"file").await.unwrap();
+    cluster.wait_until_quiescent().await;
+    limit_bytes(&client, QuotaSubject::User(ALICE.uid), 100).await;
+    let other = client.open_path(ALICE, "/shared/other", &OpenOptions::for_creating(0o644)).await.unwrap();
+    other.write_at(0, create_data(2, 45 * UNIT)).await.unwrap();
+    assert_refusal(undelete_file(&client, ALICE, shared, file, "file").await, FileError::QuotaExceeded);
+    other.close().await.unwrap();
+    client.unlink_file(ALICE, shared, b"other").await.unwrap();
+    undelete_file(&client, ALICE, shared, file, "file").await.unwrap();
 }

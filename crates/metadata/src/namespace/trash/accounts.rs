@@ -9,10 +9,13 @@ use stripefs_consensus::{StoreError, Transaction, View, encode_value};
 use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::metadata::Name;
 
+use super::has_more_trash;
 use crate::namespace::directory::compute_hash;
-use crate::state::tables::{TRASH_ACCOUNTS, TRASH_QUEUES};
+use crate::state::tables::{TRASH, TRASH_ACCOUNTS, TRASH_QUEUES};
 
 type Result<T> = std::result::Result<T, StoreError>;
+
+const QUEUE_PAGE_SIZE: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Resource {
@@ -45,15 +48,67 @@ pub(crate) struct QueuedFile {
 }
 
 impl Account {
-    /// Returns the oldest `limit` files.
-    pub fn list_files(&self, view: &dyn View, key: AccountKey, limit: usize) -> Result<Vec<QueuedFile>> {
-        Ok(Vec::from_iter(self.scan_queue(view, key, limit)?.into_iter().map(|(_, queued)| queued)))
+    /// Calls `visit` on each file, the oldest first, until it returns false.
+    pub fn visit_files(
+        &self,
+        view: &dyn View,
+        key: AccountKey,
+        mut visit: impl FnMut(QueuedFile) -> Result<bool>,
+    ) -> Result<()> {
+        let mut after = (key, self.first_number - 1);
+        loop {
+            let rows = TRASH_QUEUES.scan_rows(view, &key, Some(&after), QUEUE_PAGE_SIZE)?;
+            for &(_, queued) in &rows {
+                if !visit(queued)? {
+                    return Ok(());
+                }
+            }
+            let Some((last_key, _)) = rows.get(QUEUE_PAGE_SIZE - 1) else { return Ok(()) };
+            after = *last_key;
+        }
     }
 
-    fn scan_queue(&self, view: &dyn View, key: AccountKey, limit: usize) -> Result<Vec<(u64, QueuedFile)>> {
-        let rows = TRASH_QUEUES.scan_rows(view, &key, Some(&(key, self.first_number - 1)), limit)?;
-        Ok(rows.into_iter().map(|((_, number), queued)| (number, queued)).collect())
+    /// Returns the oldest `limit` files, without the directories that have trash.
+    fn list_evictable_files(
+        &self,
+        view: &dyn View,
+        key: AccountKey,
+        limit: usize,
+    ) -> Result<VecDeque<QueuedFile>> {
+        let mut files = VecDeque::new();
+        self.visit_files(view, key, |queued| {
+            let record = match self.resource {
+                Resource::Entries => TRASH.get_row(view, &queued.file)?,
+                Resource::Pool(_) => None,
+            };
+            if !record.map_or(Ok(false), |record| has_more_trash(view, queued.file, &record, |_| 0))? {
+                files.push_back(queued);
+            }
+            Ok(files.len() < limit)
+        })?;
+        Ok(files)
     }
+}
+
+impl Resource {
+    fn compute_hash(&self) -> u64 {
+        compute_hash(&Name(encode_value(self).into()))
+    }
+}
+
+pub(super) fn sum_accounts(view: &dyn View, resource: &Resource) -> Result<u64> {
+    let accounts = TRASH_ACCOUNTS.scan_rows(view, &resource.compute_hash(), None, usize::MAX)?;
+    Ok(accounts.iter().map(|(_, account)| account.amount).fold(0, u64::saturating_add))
+}
+
+/// Returns the one of the rows at `queue_keys` that is charged to `resource`.
+pub(super) fn find_queued_file(
+    view: &dyn View,
+    queue_keys: &[(AccountKey, u64)],
+    resource: &Resource,
+) -> Result<Option<QueuedFile>> {
+    let hash = resource.compute_hash();
+    queue_keys.iter().find(|(key, _)| key.0 == hash).map_or(Ok(None), |key| TRASH_QUEUES.get_row(view, key))
 }
 
 /// Appends `queued` to the queue of `uid` for `resource`, and returns its key there.
@@ -63,7 +118,7 @@ pub(super) fn charge_account(
     uid: u32,
     queued: QueuedFile,
 ) -> Result<(AccountKey, u64)> {
-    let key = (compute_hash(&Name(encode_value(&resource).into())), uid);
+    let key = (resource.compute_hash(), uid);
     let mut account = TRASH_ACCOUNTS.get_row(transaction, &key)?.unwrap_or(Account {
         resource,
         amount: 0,
@@ -97,7 +152,9 @@ pub(super) fn discharge_accounts(
     for (key, sum) in sums {
         let Some(mut account) = TRASH_ACCOUNTS.get_row(transaction, &key)? else { continue };
         account.amount = account.amount.saturating_sub(sum);
-        if let Some((number, queued)) = account.scan_queue(transaction, key, 1)?.pop() {
+        let after = (key, account.first_number - 1);
+        if let Some(((_, number), queued)) = TRASH_QUEUES.scan_rows(transaction, &key, Some(&after), 1)?.pop()
+        {
             (account.first_number, account.first_time) = (number, queued.queue_time);
         }
         TRASH_ACCOUNTS.put_row(transaction, &key, &account);
@@ -131,7 +188,7 @@ pub(crate) fn select_evictions(
         let (key, account) = &accounts[index];
         let queue = match queues.entry(index) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(VecDeque::from(account.list_files(view, *key, max_count)?)),
+            Entry::Vacant(entry) => entry.insert(account.list_evictable_files(view, *key, max_count)?),
         };
         if let Some(queued) = queue.pop_front() {
             excess = excess.saturating_sub(queued.amount);

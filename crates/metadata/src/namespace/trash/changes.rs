@@ -1,14 +1,18 @@
 //! Moves files into the trash, and out of it.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::Transaction;
 use stripefs_controller_state::{cancel_file_migrations, get_cluster_version};
 use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::compute_checksum;
-use stripefs_protocol::metadata::{DiscardTrash, FileError, Name, Undelete, User};
+use stripefs_protocol::metadata::{DiscardTrash, FileError, LossReason, Name, Undelete, User};
 
 use super::accounts::{charge_account, discharge_accounts};
-use super::{QueuedFile, Resource, TrashRecord, find_removal_time, get_trash_key};
+use super::history::{record_eviction, record_recovery};
+use super::queries::VisibilityCheck;
+use super::{QueuedFile, Resource, TrashRecord, get_trash_key, has_more_trash};
 use crate::failure::{Result, require_condition};
 use crate::namespace::create::{allocate_inode, get_parent_of_new_name};
 use crate::namespace::directory::insert_entry;
@@ -18,7 +22,8 @@ use crate::namespace::permissions::{EXECUTE, WRITE};
 use crate::namespace::{Inode, get_inode};
 use crate::state::service_clock::get_command_time;
 use crate::state::tables::{
-    INODES, ORPHAN_PARENTS, ORPHANS, TRASH, TRASH_INDEX, TRASH_KEYS, update_counters,
+    INODES, ORPHAN_PARENTS, ORPHANS, TRASH, TRASH_CAUSES, TRASH_HISTORIES, TRASH_INDEX, TRASH_KEYS,
+    TRASH_RETENTION, update_counters,
 };
 
 /// An orphan that nobody has open, and its bytes in each pool.
@@ -101,6 +106,7 @@ fn delete_records(transaction: &mut dyn Transaction, files: &[FileId]) -> Result
     for &file in files {
         if let Some(record) = TRASH.get_row(transaction, &file)? {
             TRASH.delete_row(transaction, &file);
+            TRASH_CAUSES.delete_row(transaction, &file);
             TRASH_INDEX.delete_row(transaction, &(record.parent_key, file));
             queue_keys.extend(record.queue_keys);
             inodes.extend(record.inode);
@@ -110,13 +116,21 @@ fn delete_records(transaction: &mut dyn Transaction, files: &[FileId]) -> Result
     Ok(inodes)
 }
 
-/// Precedes the deletion of the orphan `file`.
-pub(in crate::namespace) fn delete_record(transaction: &mut dyn Transaction, file: FileId) -> Result<()> {
-    delete_records(transaction, &[file]).map(drop)
+/// Precedes the deletion of an orphan that has not entered the trash.
+pub(in crate::namespace) fn delete_orphan_record(
+    transaction: &mut dyn Transaction,
+    inode: &Inode,
+) -> Result<()> {
+    if let Some(record) = TRASH.get_row(transaction, &inode.file)?
+        && TRASH_RETENTION.get_row(transaction, &())? != Some(Duration::ZERO)
+    {
+        record_eviction(transaction, (inode.file, &record), inode.uid, LossReason::Space)?;
+    }
+    delete_records(transaction, &[inode.file]).map(drop)
 }
 
 /// Returns the regular files that have become orphans. They have no inode, and only await the deletion of their data.
-fn delete_files(transaction: &mut dyn Transaction, files: &[FileId]) -> Result<Vec<FileId>> {
+pub(super) fn delete_files(transaction: &mut dyn Transaction, files: &[FileId]) -> Result<Vec<FileId>> {
     let mut orphans = Vec::new();
     for inode in delete_records(transaction, files)? {
         delete_extended_attributes(transaction, &inode)?;
@@ -124,37 +138,29 @@ fn delete_files(transaction: &mut dyn Transaction, files: &[FileId]) -> Result<V
             ORPHANS.put_row(transaction, &inode.file, &());
             orphans.push(inode.file);
         } else if inode.is_directory() {
+            let key = get_trash_key(transaction, inode.file)?;
+            TRASH_HISTORIES.delete_row(transaction, &key);
             TRASH_KEYS.delete_row(transaction, &inode.file);
         }
     }
     Ok(orphans)
 }
 
-/// Skips a file whose removal time differs, since it was undeleted after its selection. Returns the new orphans.
-pub(crate) fn evict_files(
-    transaction: &mut dyn Transaction,
-    candidates: &[(FileId, Timestamp)],
-) -> Result<Vec<FileId>> {
-    let mut files = Vec::new();
-    for &(file, removal_time) in candidates {
-        files.extend((find_removal_time(transaction, file)? == Some(removal_time)).then_some(file));
-    }
-    delete_files(transaction, &files)
-}
-
-/// Returns the new orphans.
+/// Skips a file that was removed after `listing_time`, since it was undeleted after its listing. Returns the new orphans.
 pub(crate) fn discard_files(
     transaction: &mut dyn Transaction,
     request: &DiscardTrash,
+    listing_time: Duration,
 ) -> Result<Vec<FileId>> {
     let mut files = Vec::new();
     for &file in &request.files {
         let Some(record) = TRASH.get_row(transaction, &file)? else { continue };
+        // Other users reach their files through such a directory.
+        if record.service_time > listing_time || has_more_trash(transaction, file, &record, |_| 0)? {
+            continue;
+        }
         let inode = record.inode.map_or_else(|| get_inode(transaction, file), Ok)?;
-        // Other users reach their files through it.
-        let has_trash = inode.is_directory()
-            && !TRASH_INDEX.scan_rows(transaction, &get_trash_key(transaction, file)?, None, 1)?.is_empty();
-        files.extend((inode.is_controlled_by(&request.user) && !has_trash).then_some(file));
+        files.extend(inode.is_controlled_by(&request.user).then_some(file));
     }
     delete_files(transaction, &files)
 }
@@ -188,6 +194,11 @@ pub(crate) fn undelete_files(
         }
         let record = TRASH.get_row(transaction, file)?.filter(|record| record.parent_key == parent_key);
         let mut record = record.ok_or(FileError::NotFound)?;
+        require_condition(
+            VisibilityCheck::new(transaction, user).is_visible(*file, &record)?,
+            FileError::NotFound,
+        )?;
+        record_recovery(transaction, *file, &record)?;
         let mut inode = match record.inode.take() {
             Some(inode) => reinstate_inode(transaction, inode, now)?,
             None => {
@@ -196,8 +207,7 @@ pub(crate) fn undelete_files(
                 get_inode(transaction, *file)?
             }
         };
-        require_condition(record.is_visible_to(user, &inode), FileError::NotFound)?;
-        delete_record(transaction, *file)?;
+        delete_records(transaction, &[*file])?;
         insert_entry(transaction, *directory, name, &mut inode, now)?;
         inode.save_inode(transaction);
         // No search for set-ID programs has seen it in the trash.

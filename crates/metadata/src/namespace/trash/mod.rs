@@ -5,24 +5,29 @@
 
 mod accounts;
 mod changes;
+mod eviction;
+mod history;
 mod queries;
 
 use std::time::Duration;
 
 pub(crate) use accounts::{Account, AccountKey, QueuedFile, Resource, list_accounts, select_evictions};
-pub(crate) use changes::{
-    TrashedOrphan, discard_files, evict_files, trash_orphans, undelete_files, unpack_regular_file,
-};
-pub(super) use changes::{delete_record, record_removal, store_inode};
+pub(crate) use changes::{TrashedOrphan, discard_files, trash_orphans, undelete_files, unpack_regular_file};
+pub(super) use changes::{delete_orphan_record, record_removal, store_inode};
+pub(crate) use eviction::{EvictionReason, evict_files, evict_without_reason, list_expired_files};
+pub(crate) use history::DirectoryHistory;
+pub(super) use history::{record_cause, record_lost_link};
 pub(crate) use queries::list_trash;
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, View};
-use stripefs_layout::{FileId, Timestamp};
+use stripefs_layout::{BootTime, FileId, Timestamp};
 use stripefs_protocol::metadata::{Name, User};
 
 use super::Inode;
 use super::permissions::is_root;
-use crate::state::tables::{TRASH, TRASH_KEYS};
+use crate::failure::Result;
+use crate::state::service_clock::get_service_time;
+use crate::state::tables::{TRASH, TRASH_INDEX, TRASH_KEYS};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TrashRecord {
@@ -39,11 +44,10 @@ pub(crate) struct TrashRecord {
     queue_keys: Vec<(AccountKey, u64)>,
 }
 
-impl TrashRecord {
-    /// The owner and the remover knew of the file. Anybody else might only have gained access to its directory since.
-    fn is_visible_to(&self, user: &User, inode: &Inode) -> bool {
-        is_root(user) || user.uid == self.remover_uid || user.uid == inode.uid
-    }
+/// The owner and the remover, who are `uids`, knew of a file. Anybody else might only have gained access to its
+/// directory since.
+fn is_known_to(user: &User, uids: [u32; 2]) -> bool {
+    is_root(user) || uids.contains(&user.uid)
 }
 
 /// Returns the ID under which the files that were removed from `directory` are indexed.
@@ -57,6 +61,52 @@ pub(crate) fn find_trashed_inode(view: &dyn View, file: FileId) -> Result<Option
 }
 
 /// Returns the value that [`evict_files`] compares, if the trash holds the inode of `file`.
-pub(crate) fn find_removal_time(view: &dyn View, file: FileId) -> Result<Option<Timestamp>, StoreError> {
+fn find_removal_time(view: &dyn View, file: FileId) -> Result<Option<Timestamp>, StoreError> {
     Ok(TRASH.get_row(view, &file)?.filter(|record| record.inode.is_some()).map(|record| record.removal_time))
+}
+
+/// Returns those of `files` whose inode the trash holds, with their removal times.
+pub(crate) fn list_removal_times(
+    view: &dyn View,
+    files: impl IntoIterator<Item = FileId>,
+) -> Result<Vec<(FileId, Timestamp)>> {
+    let mut candidates = Vec::new();
+    for file in files {
+        candidates.extend(find_removal_time(view, file)?.map(|time| (file, time)));
+    }
+    Ok(candidates)
+}
+
+/// Returns the service time of the removal of `file`, if it can be undeleted.
+pub(crate) fn find_removal_service_time(view: &dyn View, file: FileId) -> Result<Option<Duration>> {
+    Ok(TRASH.get_row(view, &file)?.map(|record| record.service_time))
+}
+
+pub(crate) fn find_removal_age(
+    view: &dyn View,
+    file: FileId,
+    boot_time: BootTime,
+) -> Result<Option<Duration>> {
+    let now = get_service_time(view, boot_time)?;
+    Ok(find_removal_service_time(view, file)?.map(|time| now.saturating_sub(time)))
+}
+
+/// Returns whether `file` is a directory with more trash than `get_count` returns for its trash key.
+fn has_more_trash(
+    view: &dyn View,
+    file: FileId,
+    record: &TrashRecord,
+    get_count: impl FnOnce(FileId) -> usize,
+) -> Result<bool, StoreError> {
+    if !record.inode.as_ref().is_some_and(Inode::is_directory) {
+        return Ok(false);
+    }
+    let key = get_trash_key(view, file)?;
+    let count = get_count(key);
+    Ok(TRASH_INDEX.scan_rows(view, &key, None, count + 1)?.len() > count)
+}
+
+/// Returns false while `file` is an orphan, which a program may still use.
+pub(crate) fn is_in_trash(view: &dyn View, file: FileId) -> Result<bool, StoreError> {
+    Ok(find_removal_time(view, file)?.is_some())
 }

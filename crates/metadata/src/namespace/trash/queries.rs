@@ -1,41 +1,101 @@
 //! One page of the listing of a directory's trash.
 
 use stripefs_consensus::View;
-use stripefs_controller_state::get_file_summary;
-use stripefs_layout::BootTime;
-use stripefs_protocol::metadata::{FileError, ListTrash, TrashEntry, TrashPage};
+use stripefs_controller_state::{get_cluster_version, get_file_summary};
+use stripefs_layout::{BootTime, FileId};
+use stripefs_protocol::metadata::{FileError, ListTrash, RemovalPage, TrashEntry, TrashPage, User};
 
-use super::get_trash_key;
+use super::history::get_removal;
+use super::{TrashRecord, get_trash_key, is_known_to};
 use crate::failure::Result;
 use crate::namespace::directory::get_searchable_directory;
-use crate::namespace::permissions::{EXECUTE, READ};
+use crate::namespace::permissions::{EXECUTE, READ, WRITE};
 use crate::namespace::{find_entry, get_inode};
 use crate::state::service_clock::get_service_time;
-use crate::state::tables::{TRASH, TRASH_INDEX};
+use crate::state::tables::{TRASH, TRASH_HISTORIES, TRASH_INDEX};
 
 /// Bounds the time for which a request occupies a thread.
 const MAX_VISITED_COUNT: usize = 2048;
 /// A search for one name reads only the index.
 const MAX_FILTERED_COUNT: usize = 16_384;
-/// A mount returns the reply as an extended attribute of at most 64 KiB.
-const MAX_REPLY_BYTES: usize = 60_000;
+/// A mount returns the reply as an extended attribute of at most 64 KiB, which also has the lost files.
+const MAX_REPLY_BYTES: usize = 56_000;
 /// Bounds the encoding of an entry without its name.
-const ENTRY_OVERHEAD_BYTES: usize = 64;
+const ENTRY_OVERHEAD_BYTES: usize = 80;
+
+/// Decides which files of the trash `user` may list and undelete.
+pub(super) struct VisibilityCheck<'a> {
+    view: &'a dyn View,
+    user: &'a User,
+    /// The records that it has read below other users' directories.
+    visited_count: usize,
+}
+
+impl<'a> VisibilityCheck<'a> {
+    pub fn new(view: &'a dyn View, user: &'a User) -> Self {
+        Self { view, user, visited_count: 0 }
+    }
+
+    fn is_known(&self, file: FileId, record: &TrashRecord) -> Result<bool> {
+        let owner_uid = match &record.inode {
+            Some(inode) => inode.uid,
+            None => get_inode(self.view, file)?.uid,
+        };
+        Ok(is_known_to(self.user, [owner_uid, record.remover_uid]))
+    }
+
+    fn is_permitted_directory(&self, record: &TrashRecord, mask: u8) -> Result<bool> {
+        let Some(inode) = record.inode.clone().filter(|inode| inode.is_directory()) else { return Ok(false) };
+        let inode = inode.load_acl(self.view)?;
+        Ok([mask, EXECUTE].into_iter().all(|mask| inode.check_permission(self.user, mask).is_ok()))
+    }
+
+    /// Another user's directory is visible if it leads to a file that the user knows. In a tree that is too large to
+    /// search, it suffices that the user may write to one of its directories.
+    pub fn is_visible(&mut self, file: FileId, record: &TrashRecord) -> Result<bool> {
+        if self.is_known(file, record)? {
+            return Ok(true);
+        } else if !self.is_permitted_directory(record, READ)? || !get_cluster_version(self.view)?.is_current()
+        {
+            return Ok(false);
+        }
+        let (mut directories, mut is_writable) = (vec![file], self.is_permitted_directory(record, WRITE)?);
+        let end_count = self.visited_count + MAX_VISITED_COUNT;
+        while let Some(directory) = directories.pop() {
+            let key = get_trash_key(self.view, directory)?;
+            for ((_, file), _) in
+                TRASH_INDEX.scan_rows(self.view, &key, None, end_count - self.visited_count)?
+            {
+                self.visited_count += 1;
+                let Some(record) = TRASH.get_row(self.view, &file)? else { continue };
+                if self.is_known(file, &record)? {
+                    return Ok(true);
+                } else if self.is_permitted_directory(&record, READ)? {
+                    is_writable |= self.is_permitted_directory(&record, WRITE)?;
+                    directories.push(file);
+                }
+            }
+            if self.visited_count == end_count {
+                return Ok(is_writable);
+            }
+        }
+        Ok(false)
+    }
+}
 
 /// Also returns the indexes of the entries whose size is only a lower bound.
 pub(crate) fn list_trash(
     view: &dyn View,
     ListTrash { user, directory, query }: &ListTrash,
     boot_time: BootTime,
-) -> Result<(TrashPage, Vec<usize>)> {
+) -> Result<(RemovalPage, Vec<usize>)> {
+    let mut check = VisibilityCheck::new(view, user);
     let directory = match query.removed_directory {
         None => get_searchable_directory(view, user, *directory)?,
         Some(file) => {
-            let get_visible_inode = |record: super::TrashRecord| {
-                record.inode.clone().filter(|inode| record.is_visible_to(user, inode))
-            };
-            let inode = TRASH.get_row(view, &file)?.and_then(get_visible_inode);
-            inode.ok_or(FileError::NotFound)?.load_acl(view)?
+            let record = TRASH.get_row(view, &file)?.ok_or(FileError::NotFound)?;
+            let is_visible = check.is_visible(file, &record)?;
+            record.inode.filter(|_| is_visible).ok_or(FileError::NotFound)?.load_acl(view)?
         }
     };
     // The owner could change the mode, unless the directory is in the trash.
@@ -50,16 +110,21 @@ pub(crate) fn list_trash(
         next: rows.get(limit - 1).map(|&((_, file), _)| file),
         service_time: get_service_time(view, boot_time)?,
     };
-    let (mut reply_bytes, mut unsealed_indexes) = (0, Vec::new());
+    let (mut reply_bytes, mut unsealed_indexes, mut causes) = (0, Vec::new(), Vec::new());
     for ((_, file), checksum) in rows {
         if query.name_checksum.is_some_and(|expected| expected != checksum) {
             continue;
         }
         let Some(mut record) = TRASH.get_row(view, &file)? else { continue };
-        let inode = record.inode.take().map_or_else(|| get_inode(view, file), Ok)?;
-        if !record.is_visible_to(user, &inode) {
+        if !check.is_visible(file, &record)? {
+            if check.visited_count >= MAX_FILTERED_COUNT {
+                page.next = Some(file);
+                break;
+            }
             continue;
         }
+        causes.push(get_removal(view, file, &record)?.cause);
+        let inode = record.inode.take().map_or_else(|| get_inode(view, file), Ok)?;
         reply_bytes += record.name.0.len() + ENTRY_OVERHEAD_BYTES;
         let summary = get_file_summary(view, file)?;
         unsealed_indexes
@@ -74,10 +139,12 @@ pub(crate) fn list_trash(
             is_name_in_use: find_entry(view, directory.file, &record.name)?.is_some(),
             name: record.name,
         });
-        if reply_bytes >= MAX_REPLY_BYTES {
+        if reply_bytes >= MAX_REPLY_BYTES || check.visited_count >= MAX_FILTERED_COUNT {
             page.next = Some(file);
             break;
         }
     }
-    Ok((page, unsealed_indexes))
+    let history = TRASH_HISTORIES.get_row(view, &key)?.filter(|_| query.after.is_none()).unwrap_or_default();
+    let (recovered_removal, lost_files) = (history.recovered_removal, history.list_lost_files(user));
+    Ok((RemovalPage { page, causes, recovered_removal, lost_files }, unsealed_indexes))
 }

@@ -1,7 +1,7 @@
 //! The space that the trash takes, and gives up.
 
 use super::*;
-use crate::trash::{ALICE, BOB, create_shared_directory, list_names, write_file};
+use crate::trash::{ALICE, BOB, create_shared_directory, list_names, run_archive_actions, write_file};
 
 /// The pool offers 384 MiB with both copies, so the trash takes up to 9.6 MiB of data.
 async fn start_setup() -> (Setup, FileId) {
@@ -61,7 +61,7 @@ async fn the_trash_yields_to_a_file_whose_own_servers_are_full() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_drain_moves_the_trash_only_if_it_has_a_destination() {
+async fn a_drain_moves_the_trash_and_waits_if_it_has_no_destination() {
     let (setup, shared) = start_setup().await;
     let striping = Striping::new(UNIT, StripeCount::AtMost(4));
     setup.client.set_striping(ROOT, shared, Some(striping)).await.unwrap();
@@ -73,8 +73,14 @@ async fn a_drain_moves_the_trash_only_if_it_has_a_destination() {
     };
     drain_servers(&[1]).await;
     assert_eq!(list_names(&setup.client, ROOT, shared).await, ["file"]);
-    drain_servers(&[2, 3]).await;
-    assert!(list_names(&setup.client, ROOT, shared).await.is_empty());
+    setup.drain_servers(&[2, 3]).await;
+    sleep_seconds(60).await;
+    let entries = crate::trash::list_entries(&setup.client, ROOT, shared).await;
+    assert_eq!(entries.len(), 1);
+    let status = setup.client.get_administration().get_status().await.unwrap();
+    assert!(format!("{:?}", status.servers).contains("in the trash"), "{:?}", status.servers);
+    setup.client.discard_trash(ROOT, vec![entries[0].file]).await.unwrap();
+    wait_until("the servers are empty", async || setup.list_stored_bytes()[2..] == [0, 0]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -114,4 +120,88 @@ async fn a_drain_whose_destinations_are_down_keeps_the_trash() {
     reconnections.into_iter().for_each(|reconnect| reconnect());
     wait_until("the server is empty", async || setup.list_stored_bytes()[0] == 0).await;
     assert_eq!(list_names(&setup.client, ROOT, shared).await, ["file"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_cannot_fit_evicts_nothing() {
+    let (setup, shared) = start_setup().await;
+    let striping = Striping::new(UNIT, StripeCount::AtMost(4));
+    setup.client.set_striping(ROOT, shared, Some(striping)).await.unwrap();
+    let file = write_file(&setup.client, ALICE, "/shared/released", 1, 100 * MIB / UNIT).await;
+    run_archive_actions(&setup.client, file, &[ArchiveAction::Archive, ArchiveAction::Release]).await;
+    setup.cluster.wait_until_quiescent().await;
+    write_file(&setup.client, ALICE, "/shared/kept", 1, 110 * MIB / UNIT).await;
+    remove_new_file(&setup, BOB, "earlier", 1).await;
+    setup.client.start_restore(file, None).await.unwrap();
+    sleep_seconds(30).await;
+    write_file(&setup.client, BOB, "/shared/later", 1, 1).await;
+    setup.client.remove_path(BOB, "/shared/later").await.unwrap();
+    sleep_seconds(30).await;
+    assert_eq!(list_names(&setup.client, ROOT, shared).await, ["earlier", "later"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_takes_the_space_of_the_trash() {
+    let (setup, shared) = start_setup().await;
+    let striping = Striping::new(UNIT, StripeCount::AtMost(4));
+    setup.client.set_striping(ROOT, shared, Some(striping)).await.unwrap();
+    let file = write_file(&setup.client, ALICE, "/shared/released", 1, 100 * MIB / UNIT).await;
+    run_archive_actions(&setup.client, file, &[ArchiveAction::Archive, ArchiveAction::Release]).await;
+    setup.cluster.wait_until_quiescent().await;
+    write_file(&setup.client, ALICE, "/shared/kept", 1, 86 * MIB / UNIT).await;
+    for index in 0..8 {
+        remove_new_file(&setup, BOB, &index.to_string(), 1).await;
+    }
+    setup.client.start_restore(file, None).await.unwrap();
+    setup.cluster.wait_until_quiescent().await;
+    assert!(setup.list_stored_bytes().iter().sum::<u64>() >= 2 * 186 * MIB);
+    // The limit then leaves the trash a quarter of the 6 MiB that are free.
+    assert_eq!(list_names(&setup.client, ROOT, shared).await, ["7"]);
+}
+
+/// The trash has 8 MiB on each of the small servers 0 and 1, and older files on the others.
+async fn start_with_small_targets() -> (Setup, FileId) {
+    let (setup, shared) = start_setup().await;
+    setup.set_capacities([16, 16, 1024, 1024]).await;
+    for (servers, names) in [([2, 3], ["elsewhere-0", "elsewhere-1"]), ([0, 1], ["old", "new"])] {
+        let placement = Placement { servers: servers.map(ServerId).into(), ..Placement::default() };
+        let striping = Striping { placement, ..Striping::new(UNIT, StripeCount::AtMost(1)) };
+        setup.client.set_striping(ROOT, shared, Some(striping)).await.unwrap();
+        for name in names {
+            remove_new_file(&setup, ALICE, name, 4).await;
+        }
+    }
+    (setup, shared)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_migration_evicts_only_the_files_that_make_it_fit() {
+    for (size_mib, expected_names) in
+        [(9, &["elsewhere-0", "elsewhere-1", "new"][..]), (20, &["elsewhere-0", "elsewhere-1", "old", "new"])]
+    {
+        let (setup, shared) = start_with_small_targets().await;
+        let file = setup.create_file("file", 1, &[2, 3]).await;
+        write_records(&file, size_mib * MIB).await.unwrap();
+        file.close().await.unwrap();
+        setup.cluster.wait_until_quiescent().await;
+        let placement = Placement { servers: vec![ServerId(0), ServerId(1)], ..Placement::default() };
+        let id =
+            setup.client.get_administration().start_migration(file.get_id(), placement, None).await.unwrap();
+        assert_eq!(setup.wait_for_migration(id).await == MigrationPhase::Finished, size_mib == 9);
+        assert_eq!(list_names(&setup.client, ROOT, shared).await, expected_names);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_removed_in_an_outage_is_charged_its_size() {
+    let (setup, shared) = start_setup().await;
+    let file =
+        setup.client.open_path(ALICE, "/shared/large", &OpenOptions::for_creating(0o644)).await.unwrap();
+    write_records(&file, 40 * MIB).await.unwrap();
+    setup.client.unlink_file(ALICE, shared, b"large").await.unwrap();
+    file.close().await.unwrap();
+    let reconnections = [1, 2, 3, 4].map(|host| setup.cluster.disconnect_server(get_address(host)));
+    sleep_seconds(10).await;
+    reconnections.into_iter().for_each(|reconnect| reconnect());
+    wait_until("the file is deleted", async || setup.list_stored_bytes() == [0; 4]).await;
 }

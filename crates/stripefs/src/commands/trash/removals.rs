@@ -1,0 +1,240 @@
+//! Groups removed files by the removal that took them, and decides which removal `undelete` of a directory means.
+//!
+//! An absent file has a meaning to many programs. SQLite rolls a commit back if the journal that it has removed returns.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
+
+use stripefs_protocol::metadata::{LossReason, Removal, RemovalCause};
+
+use super::tree::{Content, Parent, RemovedFile, TrashTree};
+
+/// Separates the removals whose process is unknown.
+const MAX_REMOVAL_GAP: Duration = Duration::from_secs(2);
+/// Keeps an ID short enough to type.
+const PROCESS_ID_COUNT: u64 = 1_000_000_000;
+/// A removal of nothing but such files is a program's, even if it has happened only once.
+const TEMPORARY_SUFFIXES: [&[u8]; 4] = [b"-journal", b"-wal", b"-shm", b".lock"];
+
+/// Even for the files that one process has removed. The next number has the temporary files of that process.
+pub type RemovalId = u64;
+
+fn is_temporary(id: RemovalId) -> bool {
+    id % 2 == 1
+}
+
+fn is_directory_open(removal: Removal) -> bool {
+    matches!(removal.cause, RemovalCause::Process(remover) if remover.is_directory_open)
+}
+
+pub struct Removals<'a> {
+    tree: &'a TrashTree,
+    /// For each time of a removal without a process, the last time before a gap.
+    sequence_ends: BTreeMap<Duration, Duration>,
+    /// For each file. A file that a rename has replaced belongs to no removal.
+    pub ids: Vec<Option<RemovalId>>,
+}
+
+impl<'a> Removals<'a> {
+    pub fn new(tree: &'a TrashTree) -> Self {
+        let recovered = tree.directories.iter().filter_map(|directory| directory.recovered_removal);
+        let removals = tree.files.iter().map(|file| file.removal).chain(recovered);
+        let unknown = removals.filter(|removal| removal.cause == RemovalCause::Unknown);
+        let times = Vec::from_iter(BTreeSet::from_iter(unknown.map(|removal| removal.service_time)));
+        let sequences = times.chunk_by(|earlier, later| *later - *earlier <= MAX_REMOVAL_GAP);
+        let sequence_ends =
+            sequences.flat_map(|times| times.iter().map(|&time| (time, times[times.len() - 1]))).collect();
+        let mut removals = Self { tree, sequence_ends, ids: Vec::new() };
+        removals.ids = tree.files.iter().map(|file| removals.compute_id(file.removal)).collect();
+        removals.separate_temporary_files();
+        removals
+    }
+
+    fn compute_id(&self, removal: Removal) -> Option<RemovalId> {
+        let number = match removal.cause {
+            RemovalCause::Process(remover) => remover.process % PROCESS_ID_COUNT,
+            RemovalCause::Unknown => PROCESS_ID_COUNT + self.sequence_ends[&removal.service_time].as_secs(),
+            RemovalCause::Rename => return None,
+        };
+        Some(2 * number)
+    }
+
+    /// Returns the removal that has last taken the directory of `file`, if that happened after the file's own.
+    fn find_directory_removal(&self, file: &RemovedFile) -> Option<RemovalId> {
+        let removal = match file.parent {
+            Parent::Existing(index) => self.tree.directories[index].recovered_removal?,
+            Parent::Removed(index) => self.tree.files[index].removal,
+        };
+        self.compute_id(removal).filter(|_| file.removal.service_time < removal.service_time)
+    }
+
+    /// A process may both use temporary files and remove a tree.
+    fn separate_temporary_files(&mut self) {
+        let list_files = || {
+            let files = self.tree.files.iter().zip(&self.ids).enumerate();
+            files.filter_map(|(index, (file, id))| Some((index, file, (*id)?)))
+        };
+        let (mut name_counts, mut listed_times) = (HashMap::<_, usize>::new(), HashMap::new());
+        let mut ordinary_ids = BTreeSet::new();
+        for (index, directory) in self.tree.directories.iter().enumerate() {
+            if let Some(removal) = directory.recovered_removal.filter(|&removal| is_directory_open(removal)) {
+                listed_times.extend(
+                    self.compute_id(removal).map(|id| ((id, Parent::Existing(index)), removal.service_time)),
+                );
+            }
+        }
+        for (_, file, id) in list_files() {
+            *name_counts.entry((id, file.parent, file.get_name())).or_default() += 1;
+            if is_directory_open(file.removal) && self.find_directory_removal(file) == Some(id) {
+                let time = listed_times.entry((id, file.parent)).or_insert(Duration::ZERO);
+                *time = file.removal.service_time.max(*time);
+            }
+            let has_suffix = TEMPORARY_SUFFIXES.iter().any(|suffix| file.get_name().0.ends_with(suffix));
+            // The rest of a removal that was recovered in part can be any of its files.
+            ordinary_ids.extend((!has_suffix || self.find_directory_removal(file) == Some(id)).then_some(id));
+        }
+        let is_temporary_file = |&(_, file, id): &(usize, &RemovedFile, RemovalId)| {
+            let is_repeated = name_counts[&(id, file.parent, file.get_name())] > 1;
+            let precedes_listing =
+                listed_times.get(&(id, file.parent)).is_some_and(|time| file.removal.service_time < *time);
+            !ordinary_ids.contains(&id)
+                || (!file.is_directory()
+                    && !is_directory_open(file.removal)
+                    && (is_repeated || precedes_listing))
+        };
+        for (index, id) in
+            Vec::from_iter(list_files().filter(is_temporary_file).map(|(index, _, id)| (index, id)))
+        {
+            self.ids[index] = Some(id + 1);
+        }
+    }
+
+    /// Returns the removals that the user means among the files for which `is_eligible` holds, or `None` if that is
+    /// ambiguous. The first `path_length` files lead to the argument.
+    pub fn select_default(
+        &self,
+        path_length: usize,
+        is_eligible: impl Fn(usize) -> bool,
+    ) -> Option<BTreeSet<RemovalId>> {
+        // Such a file was gone when another removal took a directory above it.
+        let mut is_earlier = vec![false; self.ids.len()];
+        for (index, file) in self.tree.files.iter().enumerate().skip(path_length) {
+            is_earlier[index] =
+                self.find_directory_removal(file).is_some_and(|id| Some(id) != self.ids[index])
+                    || matches!(file.parent, Parent::Removed(parent) if is_earlier[parent]);
+        }
+        let files =
+            self.tree.files.iter().zip(&self.ids).enumerate().filter(|(index, _)| is_eligible(*index));
+        let files = files.filter_map(|(index, (file, id))| {
+            Some((file, id.filter(|&id| !is_temporary(id))?, is_earlier[index]))
+        });
+        let kept_times = files.clone().filter(|(file, ..)| file.get_entry().is_some());
+        let last_time = kept_times.map(|(file, ..)| file.removal.service_time).max();
+        // Lost files are remembered for longer than the retention, so only the newest can be meant.
+        let files = files.filter(|(file, ..)| match &file.content {
+            Content::Kept(_) => true,
+            Content::Lost(lost) => {
+                lost.reason == LossReason::Space && Some(file.removal.service_time) > last_time
+            }
+        });
+        let mut ids =
+            BTreeSet::from_iter(files.clone().filter_map(|(_, id, is_earlier)| (!is_earlier).then_some(id)));
+        if ids.len() > 1 {
+            return None;
+        }
+        // After `rm DIR/*; rmdir DIR`, the last removal has taken no file.
+        let has_files = self.tree.files.iter().zip(&self.ids).any(|(file, id)| {
+            let is_resumed =
+                matches!(file.parent, Parent::Existing(_)) && self.find_directory_removal(file) == *id;
+            id.is_some_and(|id| ids.contains(&id)) && (!file.is_directory() || is_resumed)
+        });
+        if !ids.is_empty() && !has_files {
+            let earlier =
+                files.filter(|(file, ..)| !file.is_directory() && matches!(file.parent, Parent::Removed(_)));
+            ids.extend(earlier.map(|(_, id, _)| id));
+        }
+        (ids.len() <= 2).then_some(ids)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use stripefs_layout::FileId;
+    use stripefs_protocol::metadata::{FileKind, Remover, TrashEntry};
+
+    use super::*;
+    use crate::commands::trash::tree::Directory;
+
+    /// Each file is `NAME PROCESS SECOND`. A name with a slash at its end is a directory, which the later files are in.
+    /// Process 0 is unknown, and a negative one has had the directory open.
+    fn select_names(files: &[&str]) -> Option<Vec<String>> {
+        let root = Directory::new(&std::ffi::OsString::from(".").into());
+        let (mut tree, mut parent) =
+            (TrashTree { directories: vec![root], files: Vec::new() }, Parent::Existing(0));
+        for (index, line) in files.iter().enumerate() {
+            let [name, process, second] = Vec::from_iter(line.split(' '))[..] else { panic!("{line}") };
+            let (process, service_time) =
+                (process.parse::<i64>().unwrap(), Duration::from_secs(second.parse().unwrap()));
+            let remover = Remover { process: process.unsigned_abs(), is_directory_open: process < 0 };
+            let cause = if process == 0 { RemovalCause::Unknown } else { RemovalCause::Process(remover) };
+            let entry = TrashEntry {
+                name: name.as_bytes().into(),
+                file: FileId(index as u64),
+                kind: if name.ends_with('/') { FileKind::Directory } else { FileKind::Regular },
+                uid: 0,
+                size: 0,
+                removal_time: Default::default(),
+                service_time,
+                is_name_in_use: false,
+            };
+            let (removal, content) = (Removal { cause, service_time }, Content::Kept(entry));
+            tree.files.push(RemovedFile {
+                parent,
+                removal,
+                content,
+                age: Duration::ZERO,
+                listing_time: Instant::now(),
+            });
+            parent = if name.ends_with('/') { Parent::Removed(index) } else { parent };
+        }
+        let removals = Removals::new(&tree);
+        let ids = removals.select_default(0, |_| true)?;
+        let selected =
+            files.iter().zip(&removals.ids).filter(|(_, id)| id.is_some_and(|id| ids.contains(&id)));
+        Some(selected.map(|(line, _)| line.split(' ').next().unwrap().to_owned()).collect())
+    }
+
+    #[test]
+    fn a_removed_directory_has_only_the_files_of_its_own_removal() {
+        for earlier_file in ["flag 2 9", "flag 1 8", "flag 0 8"] {
+            assert_eq!(select_names(&["run/ 1 10", "db -1 9", earlier_file]).unwrap(), ["run/", "db"]);
+        }
+        assert_eq!(select_names(&["run/ 1 10", "db -1 9", "old/ 2 5", "file -2 4"]).unwrap(), ["run/", "db"]);
+        assert_eq!(select_names(&["run/ 0 10", "db 0 9", "flag 0 5"]).unwrap(), ["run/", "db"]);
+    }
+
+    #[test]
+    fn a_journal_that_the_removal_has_taken_returns_with_its_database() {
+        let names = select_names(&["run/ 1 10", "db -1 9", "db-journal -1 9", "db-journal 2 5"]);
+        assert_eq!(names.unwrap(), ["run/", "db", "db-journal"]);
+        assert_eq!(select_names(&["db 1 9", "db-wal 1 9"]).unwrap(), ["db", "db-wal"]);
+    }
+
+    #[test]
+    fn temporary_files_are_never_the_default() {
+        assert!(select_names(&["db-journal 1 9"]).unwrap().is_empty());
+        assert_eq!(select_names(&["result 1 9", "flag 1 8", "flag 1 7"]).unwrap(), ["result"]);
+    }
+
+    #[test]
+    fn two_removals_are_ambiguous_unless_one_has_only_directories() {
+        assert_eq!(select_names(&["first 1 9", "second 2 9"]), None);
+        assert_eq!(select_names(&["run/ 3 10", "first 1 9", "second 2 9"]), None);
+        assert_eq!(
+            select_names(&["run/ 3 10", "first 1 9", "second 1 9"]).unwrap(),
+            ["run/", "first", "second"]
+        );
+    }
+}
