@@ -14,4 +14,5 @@ That happens after the mount's reply, so no reply can change it. `nfs_lookup` (`
 but working directories and submounts would then stay on a second inode of the same directory.
 
 **Confirmed.** An independent reader (a model) checked in Linux 6.12 that `__d_unalias` returns `ESTALE` if `inode_trylock_shared` fails, and that `nfs_lookup` calls `d_splice_alias` too.
-No byte that was written or synced is affected, so [semantics.md](../../docs/user/semantics.md) now has this behaviour, and its expected-failure test was removed.
+
+**Open.** The expected-failure test `busy_parent_fails_moved_directory` shows it. No byte that was written or synced is affected, and [semantics.md](../../docs/user/semantics.md) describes the behaviour.

@@ -19,4 +19,5 @@ through `d_splice_alias` and `__d_unalias` (`fs/dcache.c`), which gives up unles
 (`fuse_notify` in `fs/fuse/notify.c`). NFS has the same `..`, and its client makes no lookup of its own, so there the old parent stays even without load.
 
 **Confirmed.** An independent reader (a model) checked in Linux 6.12 that `follow_dotdot` returns `dget_parent`, and that `__d_unalias` only tries the old parent's lock. In 7.3, no case of `fuse_notify` moves an entry.
-No byte that was written or synced is affected, so [semantics.md](../../docs/user/semantics.md) now has this behaviour, and its expected-failure test was removed.
+
+**Open.** The expected-failure test `locked_parent_keeps_old_parent` shows it. No byte that was written or synced is affected, and [semantics.md](../../docs/user/semantics.md) describes the behaviour.

@@ -13,4 +13,5 @@
 **Evidence from the source of Linux 7.3-rc7.** `fuse_dir_operations` still has no `flock`, and the `flock` system call (`fs/locks.c`) then takes a local lock. `nfs_dir_operations` (`fs/nfs/dir.c`) has none either.
 
 **Confirmed.** An independent reader (a model) checked in Linux 6.12 that `nfs_dir_operations` has no `flock`, and that the system call then takes a local lock. In 7.3, `fuse_dir_operations` has none either.
-No byte that was written or synced is affected, so [semantics.md](../../docs/user/semantics.md) now has this behaviour, and its expected-failure test was removed.
+
+**Open.** The expected-failure test `directory_flock_is_not_exclusive` shows it. No byte that was written or synced is affected, and [semantics.md](../../docs/user/semantics.md) describes the behaviour.

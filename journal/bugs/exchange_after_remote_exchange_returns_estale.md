@@ -21,4 +21,5 @@ The mount first sees the target's name in the second and last attempt. The faile
 of its lookups. So they return `ESTALE` on every file system that finds a cached directory under a new parent, including NFS (`nfs_lookup` in `fs/nfs/dir.c`).
 
 **Confirmed.** An independent reader (a model) checked in Linux 6.12 that `__d_unalias` returns `ESTALE` if the parent changes and `mutex_trylock` of `s_vfs_rename_mutex` fails.
-No byte that was written or synced is affected, so [semantics.md](../../docs/user/semantics.md) now has this behaviour, and its expected-failure test was removed.
+
+**Open.** The expected-failure test `rename_of_two_moved_directories_returns_estale` shows it. No byte that was written or synced is affected, and [semantics.md](../../docs/user/semantics.md) describes the behaviour.

@@ -30,4 +30,5 @@ A rename would thus have to wait until every mount that caches the directory has
 be asked there, so NFS returns the old path too. The 0 in an entry's timeout has no effect, because the call revalidates nothing.
 
 **Confirmed.** An independent reader (a model) checked in Linux 6.12 that `getcwd` calls only `d_unlinked` and `prepend_path`, under `rcu_read_lock`.
-No byte that was written or synced is affected, so [semantics.md](../../docs/user/semantics.md) now has this behaviour, and its expected-failure test was removed.
+
+**Open.** The expected-failure test `getcwd_keeps_renamed_ancestor` shows it. No byte that was written or synced is affected, and [semantics.md](../../docs/user/semantics.md) describes the behaviour.

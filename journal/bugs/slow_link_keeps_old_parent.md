@@ -18,4 +18,5 @@
 That check may run under a directory's lock that the move needs, and the request does not say so. A wait without a limit would thus be a deadlock. NFS does not move the entry at all until a program resolves the new name.
 
 **Confirmed.** An independent reader (a model) checked in Linux 6.12 that `follow_dotdot` returns `dget_parent`, and calls no file system.
-No byte that was written or synced is affected, so [semantics.md](../../docs/user/semantics.md) now has this behaviour, and its expected-failure test was removed.
+
+**Open.** The expected-failure test `slow_link_keeps_old_parent` shows it. No byte that was written or synced is affected, and [semantics.md](../../docs/user/semantics.md) describes the behaviour.

@@ -14,4 +14,5 @@ whether a rename has moved the entry between the two. `getcwd` gives `ENOENT` fo
 An error other than `ENOENT` would keep the entry, but would be a wrong answer to the `stat`.
 
 **Confirmed.** An independent reader (a model) checked in Linux 6.12 that `lookup_fast` calls `d_invalidate` after a failed `d_revalidate` without a lock or a second look at the name, and that `getcwd` then gives `ENOENT`.
-No byte that was written or synced is affected, so [semantics.md](../../docs/user/semantics.md) now has this behaviour, and its expected-failure test was removed.
+
+**Open.** The expected-failure test `stat_beside_rename_breaks_getcwd` shows it. No byte that was written or synced is affected, and [semantics.md](../../docs/user/semantics.md) describes the behaviour.

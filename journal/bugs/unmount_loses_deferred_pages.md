@@ -39,4 +39,5 @@ guarantees promise nothing for `munmap`, so coherence has priority.
 over, or by SIGKILL.
 
 **Confirmed.** An independent reader (a model) checked in Linux 6.12 that `nfs_file_vm_ops` and `ext4_file_vm_ops` have no `close`, so `munmap` stores nothing there. `msync(2)` promises no write-back without that call.
-No byte that was written or synced is affected, so [semantics.md](../../docs/user/semantics.md) now has this behaviour, and its expected-failure test was removed.
+
+**Open.** The expected-failure test `munmap_returns_in_outage` shows it. No byte that was written or synced is affected, and [semantics.md](../../docs/user/semantics.md) describes the behaviour.
