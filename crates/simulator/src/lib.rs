@@ -72,9 +72,18 @@ pub struct Options {
     pub restores_import: bool,
 }
 
-/// Runs one seed on the current thread.
+/// Runs one seed on a thread of its own.
 pub fn run_seed(seed: u64, options: Options) -> Report {
-    run_seed_until_cancelled(seed, options, &AtomicBool::new(false))
+    run_seed_on_thread(seed, options, Arc::default())
+}
+
+fn run_seed_on_thread(seed: u64, options: Options, is_cancelled: Arc<AtomicBool>) -> Report {
+    // The thread's name puts the seed into the message of a panic.
+    let thread = std::thread::Builder::new()
+        .name(format!("seed {seed}"))
+        .stack_size(STACK_BYTES)
+        .spawn(move || run_seed_until_cancelled(seed, options, &is_cancelled));
+    thread.expect("cannot start a thread").join().expect("run_seed catches panics")
 }
 
 /// The report means nothing once `is_cancelled` is set.
@@ -118,14 +127,7 @@ pub fn run_seeds(
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
-                    let cancellation = is_cancelled.clone();
-                    // The thread's name puts the seed into the message of a panic.
-                    let thread = std::thread::Builder::new()
-                        .name(format!("seed {seed}"))
-                        .stack_size(STACK_BYTES)
-                        .spawn(move || run_seed_until_cancelled(seed, options, &cancellation));
-                    let report =
-                        thread.expect("cannot start a thread").join().expect("run_seed catches panics");
+                    let report = run_seed_on_thread(seed, options, is_cancelled.clone());
                     if !is_cancelled.load(Ordering::Relaxed) && handle_report.lock()(report).is_break() {
                         is_cancelled.store(true, Ordering::Relaxed);
                     }
