@@ -8,4 +8,4 @@
 
 **Fix.** The mount raises the kernel's size by a notification before the reply, and only that raises its lower bound. See invariant 1 of [unapplied replies](../unapplied-replies.md).
 
-**Test.** `late_replies::kernel_has_the_size_of_a_write_whose_thread_has_not_run_since_its_reply`, `size_rises_only_with_a_completed_raise`.
+**Test.** `late_replies::write_between_two_requests_hides_no_remote_write`, `size_rises_only_with_a_completed_raise`.

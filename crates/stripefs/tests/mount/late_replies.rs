@@ -1,12 +1,19 @@
 //! Calls whose thread applies its reply late or never, and replies that change no size.
 
+use std::ffi::CString;
 use std::fs::{File, Permissions};
 use std::io::{IoSlice, Write};
+use std::num::NonZero;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::Path;
+use std::ptr::null_mut;
+use std::time::Duration;
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::io::{ReadWriteFlags, pwritev2};
 use rustix::process::{Resource, Rlimit, setrlimit};
+use stripefs_local::NodeName;
 
 use crate::held_truncates::run_during_preempted_call;
 use crate::mappings::PAGE_SIZE;
@@ -14,40 +21,74 @@ use crate::support::*;
 use crate::system_calls::*;
 use crate::threads::ChildProcess;
 
+/// Most replies are sent by then. A slower one gives the same results.
+const REPLY_DELAY: Duration = Duration::from_millis(150);
+
 fn append_with_flag(file: &File, data: &[u8]) {
     assert_eq!(pwritev2(file, &[IoSlice::new(data)], 0, ReadWriteFlags::APPEND), Ok(data.len()));
+}
+
+fn truncate_path(path: &Path, size: usize) {
+    let path = CString::new(path.as_os_str().as_encoded_bytes()).unwrap();
+    // SAFETY: `path` ends with a null byte.
+    assert_eq!(unsafe { libc::truncate(path.as_ptr(), size as i64) }, 0);
+}
+
+/// The kernel raises its size only after the last request of a call. The second one waits for a page of its buffer.
+#[test]
+fn write_between_two_requests_hides_no_remote_write() {
+    let cluster = start_cluster(3);
+    let (source, local) = (cluster.open_file(2, "source"), cluster.open_file(0, "file"));
+    source.write_all_at(&[1], 0).unwrap();
+    // SAFETY: the call creates a new mapping.
+    let source_page =
+        unsafe { libc::mmap(null_mut(), 1, libc::PROT_READ, libc::MAP_PRIVATE, source.as_raw_fd(), 0) };
+    assert_ne!(source_page, libc::MAP_FAILED);
+    let (local_mapping, data) = (Mapping::new(&local, PAGE_SIZE), vec![1_u8; 16 * MIB]);
+    let buffers = [(data.as_ptr(), data.len()), (source_page.cast_const().cast(), 1)];
+    let buffers = buffers.map(|(start, length)| (start.expose_provenance(), length));
+    cluster.pause_node(NodeName::for_mount(2)).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let vectors =
+                buffers.map(|(address, iov_len)| libc::iovec { iov_base: address as *mut _, iov_len });
+            // SAFETY: both buffers outlive the call.
+            assert!(unsafe { libc::pwritev(local.as_raw_fd(), vectors.as_ptr(), 2, MIB as i64) } > 0);
+        });
+        let result = std::panic::catch_unwind(|| {
+            wait_until("the kernel has the size of the first request", || {
+                get_cached_size(&local) > MIB as u64
+            });
+            cluster.open_file(1, "file").write_all_at(b"remote", 0).unwrap();
+            // The kernel would end the write-back of `munmap` at its old size.
+            local_mapping.store_byte(6, b'!');
+            drop(local_mapping);
+            read_with_sendfile(&local, 0, 6)
+        });
+        cluster.resume_node(NodeName::for_mount(2)).unwrap();
+        assert_eq!(result.unwrap(), b"remote");
+    });
+    // SAFETY: the write has returned.
+    unsafe { libc::munmap(source_page, 1) };
+    local.sync_all().unwrap();
+    assert_eq!(read_content(&local)[..7], *b"remote!");
 }
 
 /// The kernel raises no size if any request of an asynchronous call fails.
 #[test]
 fn append_after_a_failed_asynchronous_write_overwrites_nothing() {
     let cluster = start_cluster(2);
-    let local = cluster.open_file(0, "file");
-    let direct = open_with_flags(&cluster.get_path(0, "file"), libc::O_WRONLY | libc::O_DIRECT);
-    let offset = stripefs_layout::MAX_FILE_SIZE - 24 * MIB as u64 - MIB as u64 / 2;
-    assert_eq!(get_errno(write_asynchronously(&direct, offset, Some(&vec![1; 32 * MIB]))), libc::EFBIG);
-    let remote = cluster.open_file(1, "file");
-    remote.write_all_at(b"remote", 0).unwrap();
-    assert_eq!(read_with_sendfile(&local, 0, 6), b"remote");
-    append_with_flag(&local, b"local");
-    assert_eq!(read_with_sendfile(&remote, 0, 6), b"remote");
-}
-
-#[test]
-fn kernel_has_the_size_of_a_write_whose_thread_has_not_run_since_its_reply() {
-    let cluster = start_cluster(2);
-    let file = cluster.open_file(0, "file");
-    file.write_all_at(&[1; 100], 0).unwrap();
-    let writer = file.try_clone().unwrap();
-    let write = move || writer.write_all_at(&[2; 100], 2000).unwrap();
-    run_during_preempted_call(&cluster, (libc::SYS_pwrite64, write), || {
-        wait_until("the file is extended", || file.metadata().unwrap().len() == 2100);
-        let mapping = Mapping::new(&file, PAGE_SIZE);
-        mapping.store_byte(1000, 3);
-        drop(mapping);
-    });
-    file.sync_all().unwrap();
-    assert_eq!(read_content(&cluster.open_file(1, "file"))[1000], 3);
+    for name in ('a'..='h').map(String::from) {
+        let local = cluster.open_file(0, &name);
+        let direct = open_with_flags(&cluster.get_path(0, &name), libc::O_WRONLY | libc::O_DIRECT);
+        local.write_all_at(&[1], 0).unwrap();
+        let offset = stripefs_layout::MAX_FILE_SIZE - 24 * MIB as u64 - MIB as u64 / 2;
+        assert_eq!(get_errno(write_asynchronously(&direct, offset, Some(&vec![1; 32 * MIB]))), libc::EFBIG);
+        let remote = cluster.open_file(1, &name);
+        remote.write_all_at(b"remote", 1).unwrap();
+        append_with_flag(&local, b"local");
+        assert_eq!(read_with_sendfile(&remote, 1, 6), b"remote", "file {name}");
+    }
 }
 
 #[test]
@@ -58,12 +99,12 @@ fn late_reply_to_a_chmod_undoes_no_remote_extension() {
         remote.write_all_at(b"old", 0).unwrap();
         // The call must send no lookup, because that would wait for the paused servers in its place.
         let descriptor = open_with_flags(&path, if is_open { libc::O_RDWR } else { libc::O_PATH });
-        let link = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&descriptor));
+        let link = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
         let change_mode = move || rustix::fs::chmod(link, 0o600.into()).unwrap();
         let local = run_during_preempted_call(&cluster, (libc::SYS_fchmodat, change_mode), || {
             let is_changed = |permissions: Permissions| permissions.mode() & 0o777 == 0o600;
             wait_until("the mode is changed", || is_changed(remote.metadata().unwrap().permissions()));
-            std::thread::sleep(std::time::Duration::from_millis(100));
+            std::thread::sleep(REPLY_DELAY);
             remote.write_all_at(b"remote", 3).unwrap();
             open_file(&path)
         });
@@ -84,7 +125,7 @@ fn late_reply_to_a_punch_zeroes_no_later_remote_write() {
     let punch = move || fallocate(&punched_file, mode, 1, 1).unwrap();
     run_during_preempted_call(&cluster, (libc::SYS_fallocate, punch), || {
         wait_until("the byte is punched", || read_content(&remote)[1] == 0);
-        std::thread::sleep(std::time::Duration::from_millis(100));
+        std::thread::sleep(REPLY_DELAY);
         remote.write_all_at(&[2], 1).unwrap();
         assert_eq!(mapping.load_byte(1), 2);
     });
@@ -98,13 +139,14 @@ fn late_reply_to_a_punch_zeroes_no_later_remote_write() {
 fn truncate_drops_its_pages_if_another_mount_restores_the_size() {
     let directory = SharedDirectory::create();
     run_in_parallel(4, |rank| {
-        let [local, remote] = directory.open_on_both_mounts(&rank.to_string());
+        let local = open_file(&directory.get_path(0, &rank.to_string()));
         let mapping = Mapping::new(&local, PAGE_SIZE);
+        let path = directory.get_path(1, &rank.to_string());
         for round in 0..50 {
             local.write_all_at(&[1; PAGE_SIZE], 0).unwrap();
             assert_eq!(mapping.load_byte(0), 1);
             std::thread::scope(|scope| {
-                scope.spawn(|| (0..3).for_each(|_| remote.write_all_at(&[2], PAGE_SIZE as u64 - 1).unwrap()));
+                scope.spawn(|| (0..2).for_each(|_| truncate_path(&path, PAGE_SIZE)));
                 local.set_len(1).unwrap();
                 assert_eq!(mapping.load_byte(1), 0, "round {round}");
             });
@@ -114,19 +156,22 @@ fn truncate_drops_its_pages_if_another_mount_restores_the_size() {
 
 #[test]
 fn allocation_hides_no_remote_write_after_the_old_size() {
-    let cluster = start_cluster(2);
-    let (path, remote) = (cluster.get_path(0, "file"), cluster.open_file(1, "file"));
-    remote.write_all_at(&[1], 0).unwrap();
+    let directory = SharedDirectory::create();
+    let (path, remote) = (directory.get_path(0, "file"), open_file(&directory.get_path(1, "file")));
     let (reader, allocator) = (File::open(&path).unwrap(), open_with_flags(&path, libc::O_WRONLY));
-    fallocate(&allocator, FallocateFlags::empty(), 0, 2).unwrap();
-    let allocate = move || fallocate(&allocator, FallocateFlags::empty(), 0, 4).unwrap();
-    run_during_preempted_call(&cluster, (libc::SYS_fallocate, allocate), || {
-        wait_until("the file is extended", || read_content(&remote).len() == 4);
-        std::thread::sleep(std::time::Duration::from_millis(100));
-        remote.write_all_at(&[2], 3).unwrap();
-        assert_eq!(read_with_sendfile(&reader, 0, 4), [1, 0, 0, 2]);
-    });
-    assert_eq!(read_with_sendfile(&reader, 0, 4), [1, 0, 0, 2]);
+    let race_calls = || {
+        for round in 0..200 {
+            remote.set_len(1).unwrap();
+            std::thread::scope(|scope| {
+                scope.spawn(|| fallocate(&allocator, FallocateFlags::empty(), 0, 9000).unwrap());
+                std::thread::sleep(Duration::from_micros(round % 50 * 40));
+                remote.write_all_at(&[2], 3).unwrap();
+            });
+            assert_eq!(read_with_sendfile(&reader, 0, 4), [0, 0, 0, 2], "round {round}");
+        }
+    };
+    let read_page = || fadvise(&reader, 0, NonZero::new(1), Advice::WillNeed).unwrap();
+    crate::mappings::run_beside(read_page, race_calls);
 }
 
 #[test]
@@ -140,7 +185,7 @@ fn page_fault_beside_two_mounts_truncates_returns() {
             remote.write_all_at(&[1; 3000], 0).unwrap();
             std::thread::scope(|scope| {
                 let truncate = scope.spawn(|| local.set_len(2000).unwrap());
-                std::thread::sleep(std::time::Duration::from_micros(100 * round));
+                std::thread::sleep(Duration::from_micros(100 * round));
                 remote.set_len(1000).unwrap();
                 wait_until("the truncate returns", || truncate.is_finished());
             });
