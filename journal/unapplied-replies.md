@@ -60,6 +60,22 @@ A mount that cannot call itself has neither the lock call nor the marker. It con
 
 **A wrong guess.** The first version marked a write as overtaken only at the end of the refresh. A unit test showed that its evidence can arrive between the refresh's `statx` and that end.
 
+## Cost
+
+Development builds ran alternately, three times each, with three servers and one mount on four CPUs of an overloaded machine. So the worker's CPU time is the steadier figure.
+The first build has only invariant 0, and the second also has unrelated changes. Each cell is in microseconds for one call.
+
+| Load | CPU time before | After | Duration before | After |
+|---|--:|--:|--:|--:|
+| One writer extends by 4 KiB, `O_WRONLY` | 220 to 240 | 280 to 320 | 666 to 757 | 753 to 957 |
+| The same with `O_RDWR`, so the raise needs a thread | 240 to 270 | 397 to 450 | 684 to 817 | 926 to 1,230 |
+| One writer extends by 1 MiB, `O_RDWR` | 1,600 to 1,867 | 2,000 to 2,133 | 5,252 to 6,691 | 5,974 to 6,918 |
+| Eight ranks write 47,008 bytes to one file, which needs no raise | 193 to 208 | 212 to 240 | 292 to 403 | 337 to 452 |
+| `chmod` of a closed file | 270 to 290 | 320 to 340 | 1,992 to 2,091 | 1,840 to 3,281 |
+
+Invariant 0 costs one call of the mount on itself for the first overwrite after an open or an inflation, and for each overwrite of bytes that were added since the last measurement.
+The handover store has two new kinds of record, which a worker of 0.5.0 ignores.
+
 ## What remains
 
 No reply can be revoked, so these stay. By the source, none loses a synced write.
@@ -70,3 +86,5 @@ No reply can be revoked, so these stay. By the source, none loses a synced write
 - If a refresh outlasts its lease without its last page, because that fetch has failed or the worker gets no CPU, its call can discard a store that follows the next update at once.
 - The first open of a file whose slot was evicted trusts the latest replies. Only one older reply can be applied after them, and an open has both a lookup and a permission check, so that needs a displacement too. Invariant 0 covers the appends.
 - The reply to `CREATE` is not persistent, and a worker of 0.5.0 leaves no record. The next worker corrects the size after its lock call.
+- A late store into a hole can land after another mount has truncated and extended the file, because a primary's list of overwrites has no truncates.
+- A store of the value that a stale page already has is not written, even if the program has read another mount's running write with `pread`.

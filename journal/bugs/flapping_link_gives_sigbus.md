@@ -18,8 +18,7 @@ refresh, and write-backs update it.
 | Discard the fetched page at each write-back | 3 of 6 failed: a program can store to the page and fault again before the refresh gets its lock. |
 | The fix | 6 of 6 passed, with 102 outages. |
 
-**What remains.** A refresh can still outlast its lease if the worker gets no processor for that long, or if the same mount writes the last page just then. The mount then applies the old size, and logs a warning.
-No run logged it.
+**What remained.** A write of the same mount could discard that page; see [link_outage_in_size_refresh_gives_sigbus.md](link_outage_in_size_refresh_gives_sigbus.md).
 
 **Test.** `blocked_pages::reads_that_block_a_refresh_end_in_a_second_outage`.
 

@@ -34,7 +34,7 @@ A write-back that began before the raise is already zeroed after the old size. I
 They belong to a write that still waits for the page's invalidation, so a store of zeros there is concurrent with it.
 
 The first fix stays for the other replies that force a size, and for a mount that cannot query the kernel's size. [A backing inode](../backing-inode.md) removes the cause, but was not kept.
-By the source, a worker that replaces another during such a truncate does not know the old size. That was not reproduced.
+Later, [a persistent record of those bytes](worker_crash_in_truncate_zeroes_remote_write.md) replaced the first two fixes and their unit test.
 
 **Test.** `held_truncates::store_of_zero_during_an_extending_truncate_replaces_a_remote_write`, `write_backs::extending_truncates_keep_remote_writes_to_a_dirty_last_page`, `write_backs::store_of_zero_after_an_extending_truncate_replaces_a_remote_write`.
 

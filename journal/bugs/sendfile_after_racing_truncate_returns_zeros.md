@@ -24,7 +24,7 @@ With the second attempt, 632 of 3,159 did. Each ran once, without a control on a
 is answered at the old size, because `record_end_of_file` does not mark that size as too large. The kernel can also zero a page that is already in the pipe.
 
 **Fix.** A short read that ends before a size which the file has had proves a truncate. It marks the kernel's size as unknown, as a lost lease does, and every step of an
-update already gives way to that state. An extension drops the last page after it is recorded. Where the read cannot wait, `sendfile` gets `EINVAL`.
+update already gives way to that state. An extension drops the last page after it is recorded. Where the read cannot wait, `sendfile` gets `EINVAL`, which is now `EAGAIN`.
 
 The first version was still wrong in 2 to 4 of 320 rounds beside a second `sendfile` thread, on overloaded CPUs. These were closed one after another:
 
@@ -62,6 +62,8 @@ The mount then answered a short read. Each row sums runs of that case, three or 
 
 None ends the zeros, and the best adds a call on the mount itself to each such read, so none was kept. `filemap_splice_read` reads the size after it has the page, without a lock or a request.
 So no check before the reply covers a raise in between, as for [a preempted call](K6_sendfile_zeros_in_last_page.md), whose note names the kernel's own fix.
+
+[Evidence for each reply](../unapplied-replies.md) did not end them either: one run had 14 such copies. It delays the truncate's return, but these copies run before that.
 
 By the source, if a page fault has filled the last page during such a cycle, a `sendfile` before the next refresh can copy its zeros.
 

@@ -7,3 +7,5 @@ served. They began 2.6 s after a fault that starved the leader, and 1.2 s before
 The cause is unknown, so this release may have it too.
 
 The run had no other violation. It was `stripefs-harness run --seconds 1800 --seed 1 --previous-binary` at the commit "Restore the simulator's determinism, and correct three tests".
+
+[Two racing truncates](racing_truncates_hang_page_fault.md) gave the same signs, and are fixed. But 0.4.0 passes that reproducer, so this stays open.
