@@ -49,6 +49,13 @@ The roots of two file systems of one type can have the same inode number. If ano
 A file whose content changes between two passes keeps its ID from version 6 on, so a restore of the earlier backup finds its writes under its name. One with another owner, mode or
 ACL does not, because the restore would give its new bytes the old permissions.
 
+Passes over 100,000 files on tmpfs, in three alternating runs on four loaded CPUs. The new binary was a development build with debug assertions, so these overstate the cost.
+
+| Binary | First pass | Repeated pass | Both, for 1,000 files |
+|---|--:|--:|--:|
+| 0.5.0 | 3.6 to 3.9 s | 1.1 to 1.2 s | 0.10 to 0.18 s |
+| With these fixes | 5.9 to 6.4 s | 2.2 to 2.6 s | 0.11 to 0.21 s |
+
 ## Checks
 
 A quarter of the simulator's rounds import a tree during their faults, and change the source of one file after the publication. `--defect hide-source-change` shows that the
