@@ -46,3 +46,13 @@ leader skips it instead, which also works before the finalization.
 
 A review feared that one refused file stops all deletions. A deletion checks no invariant, but the move into the trash does. The leader now splits a refused batch, and
 tries the refused file again each minute. No command is known that produces such a file.
+
+## Checks
+
+A first version evicted one file too many after a restore: evicted bytes were no pending frees yet, so each eviction lowered the limit. They now count for 1 s.
+
+The simulator finds each of the defects `use-own-retention`, `expire-non-empty-directory` and `evict-damaged-file`, in 16 s together. It does not notice a needless
+eviction for a shortage once a disk has been full, so tests in virtual time cover those.
+
+[A harness run](trash.md#times) had once lacked a file beside a drain and a killed server. One run of 90 s with four servers, kills, eight drains and restores undeleted all 21 files.
+That does not identify the cause, but neither a drain without a destination nor damage can evict any more.

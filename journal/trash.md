@@ -3,6 +3,8 @@
 **Decision.** A removed file's inode moves into a trash record once nobody has it open. The trash shrinks ahead of the writers, and its retention counts
 the time that leaders have served.
 
+[Its reasons for an eviction](trash-evictions.md) and [the selection of `undelete`](undelete-removals.md) have changed since.
+
 ## Problem
 
 After `rm -rf`, a file's replicas and its archive copy were deleted within 3 s. A trash must not cost what a full scratch pool has least of:

@@ -31,3 +31,8 @@ before the tree returns with it.
 
 A tombstone for each evicted file and removed hard link would need its own expiry, and would double the rows of a full trash. Each directory has one row instead, with its
 last 16 lost names and a count of the others.
+
+## Times
+
+One run each, with a debug build and 3 servers on 4 CPUs of a loaded machine: `undelete` of 1,020 files took 0.16 s, and of 10,020 files 1.1 s. Reading the two files of
+`/proc` takes 17 µs. The whole cost for an unlink was not compared with the previous release.

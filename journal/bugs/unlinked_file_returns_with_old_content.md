@@ -19,8 +19,8 @@ a replaced copy that awaits its deletion, and one that an earlier restore has le
 | Mark each release in the manifest | The file can be restored, written and unlinked after that mark. |
 | Keep one empty replica with a last label until the copy is deleted | It frees the space sooner, but needs a new state of replicas and of their deletion. |
 
-**Cost.** Such a file keeps its space during an outage of the tier, so a write to a full pool gets `ENOSPC`. If the leader changes after it has deleted a backing, and
-a client then opens the unlinked file by its ID, that client gets an I/O error instead of `ESTALE`.
+**Cost.** Such a file keeps its space during an outage of the tier, so a write to a full pool gets `ENOSPC`. Its inode is
+[deleted first](undelete_after_election_returns_unreadable_file.md).
 
 **Not the same bug.** A file without data in the backup returns like that, because its deletion leaves the disks and the tier as if it had never been written.
 [A stale replica](stale_replica_revives_unlinked_file.md) can still return an earlier content.
