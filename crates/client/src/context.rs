@@ -119,6 +119,10 @@ impl Context {
         }
     }
 
+    pub(crate) fn is_mount(&self) -> bool {
+        self.options.description.mount_point.is_some()
+    }
+
     pub(crate) fn check_open(&self) -> Result<()> {
         if self.is_closed.load(Ordering::SeqCst) { Err(Error::Closed) } else { Ok(()) }
     }

@@ -67,6 +67,33 @@ impl Handle {
         })
     }
 
+    /// Like [`Self::run_change`] for a change of the content by `user`, which clears the file's privileges.
+    async fn change_content<T, F>(&self, user: &User, start_change: impl FnOnce() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let file = &self.file;
+        file.clear_known_privileges(user).await?;
+        let change = async {
+            let result = start_change().await;
+            file.wait_for_recalls().await;
+            // The change may have revealed a new generation, and one that has failed may be applied in part.
+            let clearing_result = file.clear_known_privileges(user).await;
+            result.and_then(|value| clearing_result.map(|()| value))
+        };
+        let create_cleanup = || {
+            let (file, user) = (file.clone(), user.clone());
+            async move {
+                file.wait_for_recalls().await;
+                if let Err(error) = file.clear_known_privileges(&user).await {
+                    tracing::warn!(file = %file.id, %error, "cannot clear the privileges after a dropped write");
+                }
+            }
+            .boxed()
+        };
+        file.context.run_with_cleanup(file.id, change, create_cleanup).await
+    }
+
     async fn set_lock(&self, request: &LockRequest, waits: bool) -> Result<()> {
         self.file.set_lock(self.number, request, waits).await?;
         let mut handles = self.file.locking_handles.lock();
@@ -90,9 +117,26 @@ impl Handle {
     }
 }
 
+#[derive(Clone)]
 enum State {
     Open(Arc<Handle>),
-    Closed(Generation),
+    /// `file` exists as long as the locks of the handle `number` are being released.
+    Closed {
+        generation: Generation,
+        file: Weak<OpenFile>,
+        number: u64,
+    },
+}
+
+impl State {
+    /// Returns the previous state.
+    fn close_handle(&mut self) -> Self {
+        let Self::Open(handle) = self else { return self.clone() };
+        let Handle { file, number, .. } = &**handle;
+        let closed =
+            Self::Closed { generation: file.get_generation(), file: Arc::downgrade(file), number: *number };
+        std::mem::replace(self, closed)
+    }
 }
 
 /// An open regular file. Any number of calls may run on it at once, and each may be dropped.
@@ -188,7 +232,7 @@ impl File {
     fn get_handle(&self) -> Result<Arc<Handle>> {
         match &*self.state.read() {
             State::Open(handle) => handle.file.context.check_open().map(|()| handle.clone()),
-            State::Closed(_) => Err(Error::Closed),
+            State::Closed { .. } => Err(Error::Closed),
         }
     }
 
@@ -261,7 +305,7 @@ impl File {
     pub fn get_generation(&self) -> Generation {
         match &*self.state.read() {
             State::Open(handle) => handle.file.get_generation(),
-            State::Closed(generation) => *generation,
+            State::Closed { generation, .. } => *generation,
         }
     }
 
@@ -325,8 +369,8 @@ impl File {
             let length = data.len();
             check_range(offset, length as u64)?;
             let write =
-                handle.file.write_through_blocks((offset, data), handle.lock_epoch, &handle.own_blocks);
-            self.record_write(handle.run_change(write).await)?;
+                || handle.file.write_through_blocks((offset, data), handle.lock_epoch, &handle.own_blocks);
+            self.record_write(handle.change_content(&self.user, write).await)?;
             self.complete_transfer(Account::record_write, length, start_time).await;
             Ok(())
         })
@@ -425,7 +469,9 @@ impl File {
                 return Err(Error::AppendTooLarge(length as u64));
             }
             let result = handle
-                .run_change(Box::pin(handle.file.append(data, expected_offset, handle.lock_epoch)))
+                .change_content(&self.user, || {
+                    Box::pin(handle.file.append(data, expected_offset, handle.lock_epoch))
+                })
                 .await;
             let offset = self.record_write(result)?;
             if offset.is_some() {
@@ -511,7 +557,11 @@ impl File {
     pub async fn punch_hole(&self, range: Range<u64>) -> Result<()> {
         self.trace_call("punch_hole", async {
             let handle = self.get_writable_handle()?;
-            self.record_write(handle.run_change(handle.file.punch_hole(range, handle.lock_epoch)).await)
+            let punch = || async {
+                handle.file.clear_privileges_before_punch(&self.user).await?;
+                handle.file.punch_hole(range, handle.lock_epoch).await
+            };
+            self.record_write(handle.change_content(&self.user, punch).await)
         })
         .await
     }
@@ -524,7 +574,9 @@ impl File {
                 return Err(FileError::InvalidArgument.into());
             }
             check_range(range.end, 0)?;
-            handle.run_change(handle.file.allocate(range, extends, handle.lock_epoch)).await
+            handle
+                .change_content(&self.user, || handle.file.allocate(range, extends, handle.lock_epoch))
+                .await
         })
         .await
     }
@@ -604,13 +656,16 @@ impl File {
     /// Releases the locks that were taken through this handle, and fails like [`Self::sync_data`].
     pub async fn close(&self) -> Result<()> {
         self.trace_call("close", async {
-            let closed = State::Closed(self.get_generation());
-            let state = std::mem::replace(&mut *self.state.write(), closed);
+            let state = self.state.write().close_handle();
             let result = match state {
                 State::Open(handle) => {
                     handle.run_change(handle.file.release_handle_locks(handle.number)).await
                 }
-                State::Closed(_) => Ok(()),
+                // An earlier close may have failed, or may still be running.
+                State::Closed { file, number, .. } => match file.upgrade() {
+                    Some(file) => file.release_handle_locks(number).await,
+                    None => Ok(()),
+                },
             };
             self.check_writes().and(result)
         })

@@ -2,8 +2,9 @@
 
 use std::path::Path;
 
+use crate::path::retry_stale_handle;
 use crate::{
-    Attributes, Client, DirectoryEntry, File, NewFile, OpenOptions, RenameMode, Result, Striping,
+    Attributes, Client, DirectoryEntry, File, FileId, NewFile, OpenOptions, RenameMode, Result, Striping,
     StripingReport, User, get_current_user,
 };
 
@@ -22,6 +23,14 @@ impl Client {
 }
 
 impl FileSystem {
+    /// Runs `call` with the file at `path`.
+    async fn run_with_file<T, F>(&self, path: &Path, call: impl Fn(FileId) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        retry_stale_handle(|| async { call(self.client.resolve_path(&self.user, path).await?).await }).await
+    }
+
     /// Opens or creates a regular file, following symbolic links.
     pub async fn open_file(&self, path: impl AsRef<Path>, options: &OpenOptions) -> Result<File> {
         self.client.open_path(&self.user, path, options).await
@@ -39,7 +48,7 @@ impl FileSystem {
 
     /// Returns all entries of a directory, without their attributes.
     pub async fn list_directory(&self, path: impl AsRef<Path>) -> Result<Vec<DirectoryEntry>> {
-        self.client.list_directory(&self.user, self.client.resolve_path(&self.user, path).await?, false).await
+        self.run_with_file(path.as_ref(), |file| self.client.list_directory(&self.user, file, false)).await
     }
 
     /// Renames an entry atomically.
@@ -59,14 +68,13 @@ impl FileSystem {
 
     /// Returns a file's layout, or a directory's default for new files.
     pub async fn get_striping(&self, path: impl AsRef<Path>) -> Result<StripingReport> {
-        self.client.get_striping(self.client.resolve_path(&self.user, path).await?).await
+        self.run_with_file(path.as_ref(), |file| self.client.get_striping(file)).await
     }
 
     /// Sets a directory's default for new files, or the striping of a file that was never written. `None`
     /// restores the cluster's default.
     pub async fn set_striping(&self, path: impl AsRef<Path>, striping: Option<Striping>) -> Result<()> {
-        self.client
-            .set_striping(&self.user, self.client.resolve_path(&self.user, path).await?, striping)
+        self.run_with_file(path.as_ref(), |file| self.client.set_striping(&self.user, file, striping.clone()))
             .await
     }
 }

@@ -39,6 +39,7 @@ mod cache;
 mod client;
 mod clock;
 mod context;
+mod drop_tracking;
 mod error;
 mod file;
 mod file_system;

@@ -36,8 +36,22 @@ fn split_path(path: &[u8]) -> Vec<Vec<u8>> {
     if names.is_empty() { vec![b".".to_vec()] } else { names }
 }
 
+/// Repeats `call` while it fails because a file was removed or replaced after the lookup of its name.
+pub(crate) async fn retry_stale_handle<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
+    loop {
+        match call().await {
+            Err(Error::File(FileError::StaleHandle)) => {}
+            result => return result,
+        }
+    }
+}
+
 impl Client {
     async fn walk_path(&self, user: &User, path: &Path, follows_last_link: bool) -> Result<ResolvedPath> {
+        retry_stale_handle(|| self.try_walk_path(user, path, follows_last_link)).await
+    }
+
+    async fn try_walk_path(&self, user: &User, path: &Path, follows_last_link: bool) -> Result<ResolvedPath> {
         let path = path.as_os_str().as_bytes();
         let mut requires_directory = path.ends_with(b"/");
         let mut names = split_path(path);
@@ -56,15 +70,7 @@ impl Client {
                 if link_count > MAX_SYMBOLIC_LINK_COUNT {
                     return Err(FileError::SymbolicLinkLoop.into());
                 }
-                let target = match self.read_link(attributes.file).await {
-                    // The entry was removed or replaced after the lookup.
-                    Err(Error::File(FileError::StaleHandle)) => {
-                        link_count -= 1;
-                        names.push(name);
-                        continue;
-                    }
-                    result => result?,
-                };
+                let target = self.read_link(attributes.file).await?;
                 if target.starts_with(b"/") {
                     parent = FileId::ROOT;
                 }
@@ -91,16 +97,13 @@ impl Client {
 
     /// Returns the attributes of the file at `path`, following symbolic links like `stat(2)`.
     pub async fn stat_path(&self, user: &User, path: impl AsRef<Path>) -> Result<Attributes> {
-        self.trace_call("stat_path", async {
-            loop {
-                let attributes = self.walk_path(user, path.as_ref(), true).await?.get_attributes()?;
-                match self.complete_attributes(attributes).await {
-                    // The entry was removed or replaced after the lookup.
-                    Err(Error::File(FileError::StaleHandle)) => {}
-                    result => return result,
-                }
-            }
-        })
+        let path = path.as_ref();
+        self.trace_call(
+            "stat_path",
+            retry_stale_handle(|| async {
+                self.complete_attributes(self.walk_path(user, path, true).await?.get_attributes()?).await
+            }),
+        )
         .await
     }
 
@@ -162,29 +165,43 @@ impl Client {
         mode: u16,
         new_file: NewFile,
     ) -> Result<Attributes> {
-        self.trace_call("create_path", async {
-            let resolved = self.walk_path(user, path.as_ref(), false).await?;
-            if resolved.attributes.is_some() {
-                return Err(FileError::AlreadyExists.into());
-            }
-            if resolved.requires_directory && new_file != NewFile::Directory {
-                return Err(FileError::NotFound.into());
-            }
-            self.create_entry(user, resolved.parent, &resolved.name, mode, new_file).await
-        })
+        let path = path.as_ref();
+        self.trace_call(
+            "create_path",
+            retry_stale_handle(|| async {
+                let resolved = self.walk_path(user, path, false).await?;
+                if resolved.attributes.is_some() {
+                    return Err(FileError::AlreadyExists.into());
+                }
+                if resolved.requires_directory && new_file != NewFile::Directory {
+                    return Err(FileError::NotFound.into());
+                }
+                self.create_entry(user, resolved.parent, &resolved.name, mode, new_file.clone()).await
+            }),
+        )
         .await
     }
 
     /// Removes a file, a symbolic link or an empty directory.
     pub async fn remove_path(&self, user: &User, path: impl AsRef<Path>) -> Result<()> {
-        self.trace_call("remove_path", async {
-            let ResolvedPath { parent, name, attributes, .. } =
-                self.walk_path(user, path.as_ref(), false).await?;
-            match attributes.ok_or(FileError::NotFound)?.kind {
-                FileKind::Directory => self.remove_directory(user, parent, &name).await,
-                _ => self.unlink_file(user, parent, &name).await,
-            }
-        })
+        let path = path.as_ref();
+        self.trace_call(
+            "remove_path",
+            retry_stale_handle(|| async {
+                let ResolvedPath { parent, name, attributes, .. } = self.walk_path(user, path, false).await?;
+                let result = match attributes.ok_or(FileError::NotFound)?.kind {
+                    FileKind::Directory => self.remove_directory(user, parent, &name).await,
+                    _ => self.unlink_file(user, parent, &name).await,
+                };
+                match result {
+                    // A file of another kind has replaced the entry after the lookup.
+                    Err(Error::File(FileError::IsDirectory | FileError::NotDirectory)) => {
+                        Err(FileError::StaleHandle.into())
+                    }
+                    result => result,
+                }
+            }),
+        )
         .await
     }
 
@@ -196,15 +213,20 @@ impl Client {
         new_path: impl AsRef<Path>,
         mode: RenameMode,
     ) -> Result<()> {
-        self.trace_call("rename_path", async {
-            let old = self.walk_path(user, old_path.as_ref(), false).await?;
-            let new = self.walk_path(user, new_path.as_ref(), false).await?;
-            let moves_file = old.attributes.is_some_and(|attributes| attributes.kind != FileKind::Directory);
-            if moves_file && new.requires_directory && mode != RenameMode::Exchange {
-                return Err(FileError::NotDirectory.into());
-            }
-            self.rename_entry(user, old.parent, &old.name, new.parent, &new.name, mode).await
-        })
+        let (old_path, new_path) = (old_path.as_ref(), new_path.as_ref());
+        self.trace_call(
+            "rename_path",
+            retry_stale_handle(|| async {
+                let old = self.walk_path(user, old_path, false).await?;
+                let new = self.walk_path(user, new_path, false).await?;
+                let moves_file =
+                    old.attributes.is_some_and(|attributes| attributes.kind != FileKind::Directory);
+                if moves_file && new.requires_directory && mode != RenameMode::Exchange {
+                    return Err(FileError::NotDirectory.into());
+                }
+                self.rename_entry(user, old.parent, &old.name, new.parent, &new.name, mode).await
+            }),
+        )
         .await
     }
 }

@@ -1,8 +1,6 @@
 //! Tracks the changes that can still take effect after their call was dropped, so that whatever releases the
 //! caller or its locks can wait for them.
 
-use std::collections::BTreeMap;
-use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -14,34 +12,19 @@ use stripefs_layout::{BootTime, FileId};
 use tokio::sync::{SetOnce, oneshot};
 
 use crate::context::Context;
+use crate::drop_tracking::{ChangeEnds, track_call};
 use crate::{Error, Result};
 
 const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// When a dropped change can no longer take effect.
-#[derive(Clone)]
-enum End {
-    /// All of its attempts have expired at this local time.
-    Expiry(BootTime),
-    /// It cannot be withdrawn, so a task finishes it and then sets this.
-    Completion(Arc<SetOnce<()>>),
-}
-
 #[derive(Default)]
 pub(crate) struct PendingChanges {
-    dropped: Mutex<DroppedChanges>,
+    dropped: Mutex<Vec<(ChangeScope, ChangeEnds)>>,
     irrevocable: Mutex<IrrevocableChanges>,
     /// The number of [`Attempts`] values.
     running_count: AtomicUsize,
     /// The latest expiry of any attempt, as a [`BootTime`].
     latest_expiry: AtomicU64,
-}
-
-#[derive(Default)]
-struct DroppedChanges {
-    next_number: u64,
-    /// In the order of the drops.
-    changes: BTreeMap<u64, (ChangeScope, End)>,
 }
 
 /// The changes that a close must complete, whether or not they are dropped.
@@ -112,7 +95,8 @@ impl Drop for Attempts<'_> {
     fn drop(&mut self) {
         self.end_attempt(true);
         if self.ambiguous_until != BootTime::default() {
-            self.context.record_dropped_change(self.scope, End::Expiry(self.ambiguous_until));
+            let ends = ChangeEnds { expiry: self.ambiguous_until, completions: Vec::new() };
+            self.context.record_dropped_change(self.scope, ends);
         }
         if let ChangeScope::Content(file) = self.scope {
             self.context
@@ -134,52 +118,44 @@ impl<T: Send + 'static> Drop for IrrevocableChange<'_, T> {
     fn drop(&mut self) {
         // A future that has panicked must not be polled again.
         let Some(change) = self.change.take().filter(|_| !std::thread::panicking()) else { return };
-        let completion = Arc::new(SetOnce::new());
-        self.context
-            .record_dropped_change(ChangeScope::Content(self.file), End::Completion(completion.clone()));
-        self.context.runtime.spawn(async move {
-            change.await;
-            _ = completion.set(());
-        });
-    }
-}
-
-/// Calls its function when it is dropped.
-struct DropAction<F: FnOnce()>(Option<F>);
-
-impl<F: FnOnce()> Drop for DropAction<F> {
-    fn drop(&mut self) {
-        if let Some(action) = self.0.take().filter(|_| !std::thread::panicking()) {
-            action();
-        }
+        self.context.delay_unlocks(self.file, change.map(drop));
     }
 }
 
 impl Context {
+    /// Runs `change` in a task as a dropped change, for which the requests that can release a lock on `file` wait.
+    pub(crate) fn delay_unlocks(&self, file: FileId, change: impl Future<Output = ()> + Send + 'static) {
+        let completion = Arc::new(SetOnce::new());
+        let ends = ChangeEnds { expiry: BootTime::default(), completions: vec![completion.clone()] };
+        self.record_dropped_change(ChangeScope::Content(file), ends);
+        self.runtime.spawn(async move {
+            change.await;
+            _ = completion.set(());
+        });
+    }
+
     /// See [`Client::run_with_cleanup`].
-    pub(crate) async fn run_with_cleanup<T>(
+    pub(crate) fn run_with_cleanup<T>(
         self: &Arc<Self>,
         file: FileId,
         change: impl Future<Output = T>,
         create_cleanup: impl FnOnce() -> BoxFuture<'static, ()>,
-    ) -> T {
-        let get_next_number = || self.pending_changes.dropped.lock().next_number;
-        let first_number = AtomicU64::new(0);
-        // The two actions enclose the drop of `change`, so its dropped changes have the numbers between them.
-        let mut start_cleanup = DropAction(Some(|| {
-            let numbers = first_number.load(Ordering::Relaxed)..get_next_number();
+    ) -> impl Future<Output = T> {
+        let start_cleanup = move |ends| {
             let (context, cleanup) = (self.clone(), create_cleanup());
-            let change = Box::pin(async move {
-                context.wait_for_dropped_changes(numbers, Some(file)).await;
+            self.delay_unlocks(file, async move {
+                context.wait_for_ends(ends).await;
                 cleanup.await;
             });
-            drop(IrrevocableChange { context: self, file, change: Some(change) });
-        }));
-        let change = std::pin::pin!(change);
-        let mut record_number = DropAction(Some(|| first_number.store(get_next_number(), Ordering::Relaxed)));
-        let result = change.await;
-        (start_cleanup.0, record_number.0) = (None, None);
-        result
+        };
+        track_call(change, start_cleanup).map(|(output, _)| output)
+    }
+
+    pub(crate) async fn wait_for_ends(&self, ends: ChangeEnds) {
+        self.sleep_past(ends.expiry).await;
+        for completion in ends.completions {
+            completion.wait().await;
+        }
     }
 
     async fn sleep_past(&self, time: BootTime) {
@@ -188,16 +164,12 @@ impl Context {
         }
     }
 
-    fn record_dropped_change(&self, scope: ChangeScope, end: End) {
+    fn record_dropped_change(&self, scope: ChangeScope, ends: ChangeEnds) {
+        ends.notify_tracked_calls();
         let mut dropped = self.pending_changes.dropped.lock();
         let now = self.runtime.get_boot_time();
-        dropped.changes.retain(|_, (_, end)| match end {
-            End::Expiry(expiry) => now <= *expiry,
-            End::Completion(completion) => !completion.initialized(),
-        });
-        let number = dropped.next_number;
-        dropped.next_number += 1;
-        dropped.changes.insert(number, (scope, end));
+        dropped.retain(|(_, ends)| !ends.has_ended(now));
+        dropped.push((scope, ends));
     }
 
     /// Runs `change` of `file` to its end, even if the result is dropped.
@@ -250,26 +222,19 @@ impl Context {
         {
             self.runtime.sleep(CLOSE_POLL_INTERVAL).await;
         }
-        self.wait_for_dropped_changes(.., None).await;
+        self.wait_for_dropped_changes(None).await;
     }
 
-    /// Waits for the dropped changes with these `numbers`: those of `file`, or with `None` all of them.
-    pub(crate) async fn wait_for_dropped_changes(
-        &self,
-        numbers: impl RangeBounds<u64>,
-        file: Option<FileId>,
-    ) {
-        let ends: Vec<_> = (self.pending_changes.dropped.lock().changes.range(numbers))
-            .filter(|(_, (scope, _))| {
+    /// Waits for the dropped changes of `file`, or with `None` for all of them.
+    pub(crate) async fn wait_for_dropped_changes(&self, file: Option<FileId>) {
+        let all_ends: Vec<_> = (self.pending_changes.dropped.lock().iter())
+            .filter(|(scope, _)| {
                 file.is_none_or(|file| [ChangeScope::Content(file), ChangeScope::Namespace].contains(scope))
             })
-            .map(|(_, (_, end))| end.clone())
+            .map(|(_, ends)| ends.clone())
             .collect();
-        for end in ends {
-            match end {
-                End::Expiry(expiry) => self.sleep_past(expiry).await,
-                End::Completion(completion) => _ = completion.wait().await,
-            }
+        for ends in all_ends {
+            self.wait_for_ends(ends).await;
         }
     }
 
@@ -279,16 +244,17 @@ impl Context {
         call: impl Future<Output = T>,
         cancellation: impl Future<Output = ()>,
     ) -> Option<T> {
-        let get_next_number = || self.pending_changes.dropped.lock().next_number;
-        let first_number = tokio::select! {
+        let mut cancelled_ends = ChangeEnds::default();
+        let result = tokio::select! {
             biased;
-            result = call => return Some(result),
-            number = async {
-                cancellation.await;
-                get_next_number()
-            } => number,
+            result = track_call(call, |ends| cancelled_ends = ends) => Some(result),
+            () = cancellation => None,
         };
-        self.wait_for_dropped_changes(first_number..get_next_number(), None).await;
-        None
+        let (output, ends) = result.unzip();
+        // A mount's completed call has dropped only changes that may follow its reply.
+        if output.is_none() || !self.is_mount() {
+            self.wait_for_ends(ends.unwrap_or(cancelled_ends)).await;
+        }
+        output
     }
 }

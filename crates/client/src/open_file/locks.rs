@@ -11,6 +11,8 @@ use stripefs_layout::{BootTime, FileId, SessionId};
 use stripefs_protocol::metadata::{FileError, FileLock, LockFamily, LockKind, SetFileLock, TestFileLock};
 
 use super::OpenFile;
+use crate::drop_tracking::track_call;
+use crate::pending_changes::ChangeScope;
 use crate::session::{Session, detect_expiry};
 use crate::{Error, Result};
 
@@ -25,7 +27,7 @@ pub struct LockRequest {
     pub family: LockFamily,
     /// Shared, exclusive, or a release.
     pub kind: LockKind,
-    /// An end of `u64::MAX` covers any growth of the file.
+    /// An end of `u64::MAX` covers any growth of the file. An `flock` lock covers the whole file, whatever its range.
     pub range: Range<u64>,
 }
 
@@ -35,12 +37,16 @@ impl LockRequest {
     }
 
     fn releases_all_locks(&self) -> bool {
-        self.kind == LockKind::Unlock && (self.family == LockFamily::Flock || self.range == (0..u64::MAX))
+        self.kind == LockKind::Unlock && self.get_effective_range() == (0..u64::MAX)
+    }
+
+    fn get_effective_range(&self) -> Range<u64> {
+        if self.family == LockFamily::Flock { 0..u64::MAX } else { self.range.clone() }
     }
 
     fn create_lock(&self, session: SessionId) -> FileLock {
-        let Self { owner, pid, family, kind, range } = self.clone();
-        FileLock { session, owner, pid, family, kind, range }
+        let Self { owner, pid, family, kind, .. } = *self;
+        FileLock { session, owner, pid, family, kind, range: self.get_effective_range() }
     }
 }
 
@@ -115,8 +121,7 @@ impl Holder {
 
     fn apply_request(&mut self, request: &LockRequest, request_start: RequestStart) {
         let RequestStart { handle, grant_count: old_grant_count, .. } = request_start;
-        let Range { start, end } =
-            if request.family == LockFamily::Flock { 0..u64::MAX } else { request.range.clone() };
+        let Range { start, end } = request.get_effective_range();
         let is_unlock = request.kind == LockKind::Unlock;
         let overlaps = self.ranges.range(..end).rev().take_while(|(_, old)| old.end > start);
         // The leader may have applied a concurrent grant after the unlock, so a later release must still be sent.
@@ -293,27 +298,27 @@ impl OpenFile {
             return Err(FileError::InvalidArgument.into());
         }
         while request.kind != LockKind::Unlock || self.has_holder(request.owner, request.family) {
+            let abandoned_count = self.find_abandoned_count(request.owner, request.family);
             // Any request can release a lock: a refused `flock` conversion does.
-            if self.has_holder(request.owner, request.family) {
-                self.context.wait_for_dropped_changes(.., Some(self.id)).await;
+            if abandoned_count.is_some() {
+                self.context.wait_for_dropped_changes(Some(self.id)).await;
                 self.wait_for_recalls().await;
             }
             let session = self.context.get_session().await?;
-            let record_request = |holder: &mut Holder| holder.begin_request(handle, request);
+            // A request that was abandoned during the waits can still overtake this one.
+            let record_request = |holder: &mut Holder| {
+                (holder.abandoned_count <= abandoned_count.unwrap_or(0))
+                    .then(|| holder.begin_request(handle, request))
+            };
             let close_guard = OptionFuture::from(close_mutex.map(tokio::sync::Mutex::lock)).await;
             let Some(start) =
-                self.change_locks(|locks| locks.get_holder(&session, request).map(record_request))
+                self.change_locks(|locks| locks.get_holder(&session, request).and_then(record_request))
             else {
                 continue;
             };
             drop(close_guard);
             let unanswered_request = UnansweredRequest(self, &session, request, start);
-            let mut _request_record = None;
-            let build_call = |id| {
-                _request_record = self.context.record_lock_request(id, self.id);
-                SetFileLock { id, file: self.id, lock: request.create_lock(session.id), waits }
-            };
-            let result = self.context.change_metadata(build_call).await;
+            let result = self.send_cancellable_request(request.create_lock(session.id), waits).await;
             detect_expiry(&session, &result);
             if result.as_ref().is_err_and(Error::is_retryable) {
                 return result;
@@ -326,10 +331,36 @@ impl OpenFile {
         Ok(())
     }
 
-    fn has_holder(&self, owner: u64, family: LockFamily) -> bool {
+    /// If it is dropped, its request is cancelled, since that could otherwise undo a later request of its owner.
+    async fn send_cancellable_request(&self, lock: FileLock, waits: bool) -> Result<()> {
+        let (id, _in_flight) = self.context.allocate_request_id();
+        let record = self.context.record_lock_request(id, self.id);
+        let cancel_request = |ends| {
+            let context = self.context.clone();
+            self.context.delay_unlocks(self.id, async move {
+                tokio::select! {
+                    biased;
+                    () = context.wait_for_ends(ends) => {}
+                    () = context.send_empty_change(id) => {}
+                }
+                drop(record);
+            });
+        };
+        let call = SetFileLock { id, file: self.id, lock, waits };
+        track_call(self.context.send_scoped_change(ChangeScope::Other, id, None, call), cancel_request)
+            .await
+            .0
+    }
+
+    /// Returns `None` if `owner` has neither locks nor unanswered requests.
+    fn find_abandoned_count(&self, owner: u64, family: LockFamily) -> Option<usize> {
         let mut locks = self.locks.lock();
         locks.get_lease_end();
-        locks.holders.contains_key(&(owner, family))
+        locks.holders.get(&(owner, family)).map(|holder| holder.abandoned_count)
+    }
+
+    fn has_holder(&self, owner: u64, family: LockFamily) -> bool {
+        self.find_abandoned_count(owner, family).is_some()
     }
 
     pub(crate) async fn test_lock(&self, request: &LockRequest) -> Result<Option<FileLock>> {

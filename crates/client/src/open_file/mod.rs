@@ -18,6 +18,7 @@ mod locks;
 mod mutate;
 mod overflow;
 mod own_blocks;
+mod privileges;
 mod publish;
 mod punch;
 mod read;
@@ -54,7 +55,7 @@ use size::Snapshot;
 use stripefs_flow::Rounds;
 use stripefs_layout::{BootTime, FileId, Generation, ObjectId};
 use stripefs_protocol::metadata::{
-    FileError, GetLayout, LayoutGrant, MetadataError, RenewLayout, RouteFailure,
+    FileError, GetLayout, LayoutGrant, MetadataError, RenewLayout, RouteFailure, User,
 };
 use stripefs_protocol::timing::{NO_SPACE_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_protocol::{AccessMode, OpenPermit};
@@ -119,6 +120,8 @@ pub(crate) struct OpenFile {
     /// The last write was refused for lack of space. The next stays inline, because a refused reference leaves its
     /// fragments in the pool's headroom until a sweep.
     is_out_of_space: std::sync::atomic::AtomicBool,
+    /// The generation in which nothing was left to clear for that user.
+    last_privilege_check: Mutex<Option<(Generation, User)>>,
     write_pattern: Mutex<coded_write::WritePattern>,
 }
 
@@ -154,6 +157,7 @@ impl OpenFile {
             batch_finished: Notify::new(),
             batcher: Mutex::default(),
             is_out_of_space: Default::default(),
+            last_privilege_check: Mutex::default(),
             write_pattern: Mutex::default(),
         })
     }

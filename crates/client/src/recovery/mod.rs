@@ -33,7 +33,7 @@ const FENCE_NUMBER: u64 = u64::MAX / 2;
 
 impl Context {
     /// Uses up `id` with a change that has no effect, unless the leader has already applied another one.
-    async fn send_empty_change(self: &Arc<Self>, id: RequestId) {
+    pub(crate) async fn send_empty_change(self: &Arc<Self>, id: RequestId) {
         let build_call = |session| {
             let (family, kind) = (LockFamily::Fcntl, LockKind::Unlock);
             let lock = FileLock { session, owner: 0, pid: 0, family, kind, range: 0..1 };
@@ -48,12 +48,6 @@ impl Context {
     fn has_orphaned_attempt(&self, file: FileId) -> bool {
         let (Some(handover), now) = (self.handover.get(), self.runtime.get_boot_time()) else { return false };
         handover.recovered_calls.lock().has_pending_attempt(file, now)
-    }
-
-    /// Keeps this client from releasing a lock on `file` before `change` has ended.
-    fn delay_unlocks(&self, file: FileId, change: impl Future<Output = ()> + Send + 'static) {
-        // A change that is dropped continues in the background, and lock requests wait for it.
-        futures::FutureExt::now_or_never(self.run_to_completion(file, change));
     }
 
     /// Returns the predecessor's handles.

@@ -170,12 +170,15 @@ impl Context {
         self.complete_irrevocable_changes().await;
         self.is_closed.store(true, Ordering::SeqCst);
         self.cache.release_retained_opens(BootTime(u64::MAX));
-        let session = self.sessions.current.lock().take().inspect(|session| session.mark_ended());
+        let session = self.sessions.current.lock().clone().inspect(|session| session.mark_ended());
         // The next holder of the session's locks must not be overwritten.
         self.wait_for_all_changes().await;
         let Some(session) = session else { return Ok(()) };
         Box::pin(self.send_last_job_report(&session)).await;
-        self.send_close(&session).await
+        self.send_close(&session).await?;
+        // Until here, a repeated or concurrent close finds the session and sends its own request.
+        self.sessions.current.lock().take_if(|current| Arc::ptr_eq(current, &session));
+        Ok(())
     }
 
     /// The leader keeps the open files of an expired session until this request.

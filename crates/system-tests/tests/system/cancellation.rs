@@ -295,3 +295,98 @@ async fn the_truncate_of_a_client_that_dies_in_a_metadata_outage_erases_no_later
         );
     }
 }
+
+/// Delays the next mutation by less than the lifetime of its attempt.
+fn delay_next_mutation(link: &Link) {
+    let mut faults = vec![Fault::Delay(Duration::from_secs(2))];
+    link.set_interceptor(move |request| {
+        let is_mutation = matches!(request, Request::Storage(StorageRequest::Mutate(_)));
+        faults.pop_if(|_| is_mutation).unwrap_or(Fault::None)
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn run_until_cancelled_waits_for_a_write_that_its_call_has_dropped_earlier() {
+    for (is_cancelled, is_nested) in [(true, false), (false, false), (true, true)] {
+        let cluster = Cluster::start().await;
+        let (client, file, link, other) = open_twice(&cluster).await;
+        delay_next_mutation(&link);
+        let call = async {
+            let write = file.write_at(0, create_data(2, 10));
+            assert!(timeout(Duration::from_millis(50), write).await.is_err());
+            sleep_seconds(is_cancelled.into()).await;
+        };
+        let cancellation = sleep(Duration::from_millis(100));
+        let result = match is_nested {
+            true => {
+                let inner_call = client.run_until_cancelled(call, std::future::pending());
+                client.run_until_cancelled(inner_call, cancellation).await.flatten()
+            }
+            false => client.run_until_cancelled(call, cancellation).await,
+        };
+        assert_eq!(result.is_none(), is_cancelled);
+        assert_next_write_survives(&other).await;
+    }
+}
+
+/// Keeps the watermark of `client` below its later requests, so that the leader refuses none of them.
+async fn start_endless_lock_wait(cluster: &Cluster, client: &Client) {
+    let (holder, options) = (cluster.start_client(WaitPolicy::Forever).0, OpenOptions::for_creating(0o644));
+    let held_file = holder.open_path(ROOT, "/other", &options).await.unwrap();
+    held_file.set_lock(create_lock_request(LockKind::Exclusive)).await.unwrap();
+    let file = client.open_path(ROOT, "/other", &options).await.unwrap();
+    tokio::spawn(async move {
+        _ = file.wait_for_lock(create_lock_request(LockKind::Exclusive), std::future::pending()).await;
+        drop(held_file);
+    });
+    sleep(Duration::from_millis(50)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_lock_wait_is_not_granted_after_the_close() {
+    let cluster = Cluster::start().await;
+    let (client, file, _, other) = open_twice(&cluster).await;
+    other.set_lock(create_lock_request(LockKind::Exclusive)).await.unwrap();
+    start_endless_lock_wait(&cluster, &client).await;
+    let wait = file.wait_for_lock(create_lock_request(LockKind::Exclusive), std::future::pending());
+    assert!(timeout(Duration::from_millis(100), wait).await.is_err());
+    timeout(Duration::from_millis(100), file.close()).await.expect("the close waits for an expiry").unwrap();
+    other.set_lock(create_lock_request(LockKind::Unlock)).await.unwrap();
+    sleep(SLOW_LINK_DELAY).await;
+    assert_eq!(other.test_lock(create_lock_request(LockKind::Exclusive)).await, Ok(None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_unlock_does_not_release_the_next_lock_of_its_owner() {
+    let cluster = Cluster::start().await;
+    let (client, file, link, other) = open_twice(&cluster).await;
+    file.set_lock(create_lock_request(LockKind::Exclusive)).await.unwrap();
+    start_endless_lock_wait(&cluster, &client).await;
+    link.set_interceptor(|_| Fault::Delay(Duration::from_millis(500)));
+    let unlock = file.set_lock(create_lock_request(LockKind::Unlock));
+    assert!(timeout(Duration::from_millis(1), unlock).await.is_err());
+    link.clear_interceptor();
+    file.set_lock(create_lock_request(LockKind::Exclusive)).await.unwrap();
+    sleep(SLOW_LINK_DELAY).await;
+    let result = other.set_lock(create_lock_request(LockKind::Exclusive)).await;
+    assert_eq!(result, Err(FileError::WouldBlock.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_close_releases_the_locks_or_fails() {
+    for closes_client in [true, false] {
+        let cluster = Cluster::start().await;
+        let (client, link) = cluster.start_client(WaitPolicy::Timeout);
+        let (file, (other, _)) = (open_striped(&client, 3).await, cluster.open_file().await);
+        file.set_lock(create_lock_request(LockKind::Exclusive)).await.unwrap();
+        let close = || async { if closes_client { client.close().await } else { file.close().await } };
+        link.set_interceptor(|_| Fault::Refuse);
+        for _ in 0..2 {
+            assert!(close().await.unwrap_err().is_retryable());
+        }
+        link.clear_interceptor();
+        assert_eq!(tokio::join!(close(), close()), (Ok(()), Ok(())));
+        other.set_lock(create_lock_request(LockKind::Exclusive)).await.unwrap();
+        assert_eq!(close().await, Ok(()));
+    }
+}

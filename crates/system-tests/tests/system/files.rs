@@ -308,3 +308,55 @@ async fn holes_are_not_counted_once_an_incomplete_primary_has_caught_up() {
     sleep_seconds(30).await;
     assert_eq!(client.get_attributes(file.get_id()).await.unwrap().stored_bytes, 8192);
 }
+
+#[tokio::test(start_paused = true)]
+async fn flock_locks_with_disjoint_ranges_conflict() {
+    let cluster = Cluster::start().await;
+    let ((first, _), (second, _)) = (cluster.open_file().await, cluster.open_file().await);
+    let build_request =
+        |kind, range| LockRequest { owner: 1, pid: 1, family: LockFamily::Flock, kind, range };
+    first.set_lock(build_request(LockKind::Exclusive, 0..10)).await.unwrap();
+    let request = build_request(LockKind::Exclusive, 10..20);
+    assert_eq!(second.set_lock(request.clone()).await, Err(FileError::WouldBlock.into()));
+    first.set_lock(build_request(LockKind::Unlock, 30..40)).await.unwrap();
+    assert_eq!(second.set_lock(request).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_unprivileged_change_of_the_content_clears_set_id_bits() {
+    let cluster = Cluster::start().await;
+    let ((client, _), (root_file, _)) =
+        (cluster.start_client(WaitPolicy::Timeout), cluster.open_file().await);
+    let set_mode = async |mode| {
+        root_file
+            .set_attributes(ROOT, AttributeChanges { mode: Some(mode), ..Default::default() })
+            .await
+            .unwrap();
+    };
+    set_mode(0o777).await;
+    // The user ID, the group ID, the mode before a change, and the expected mode after it.
+    for (uid, gid, mode, expected_mode) in [
+        (1000, 1000, 0o6777, 0o777),
+        (1000, 1000, 0o2666, 0o666),
+        (1000, 0, 0o2666, 0o2666),
+        (0, 0, 0o6777, 0o6777),
+    ] {
+        let user = User { uid, gid, supplementary_groups: Vec::new() };
+        let file = client.open_file(&user, root_file.get_id(), 6).await.unwrap();
+        for call_index in 0..5 {
+            set_mode(mode).await;
+            match call_index {
+                0 => file.punch_hole(100 * UNIT..101 * UNIT).await.unwrap(),
+                1 => file.write_at(0, create_data(1, 10)).await.unwrap(),
+                2 => _ = file.append_data(create_data(1, 10)).await.unwrap(),
+                3 => file.punch_hole(0..5).await.unwrap(),
+                _ => file.allocate_range(0..10, false).await.unwrap(),
+            }
+            let actual_mode = root_file.get_attributes().await.unwrap().mode;
+            assert_eq!(
+                actual_mode, expected_mode,
+                "uid={uid} gid={gid} mode={mode:o} call_index={call_index}"
+            );
+        }
+    }
+}

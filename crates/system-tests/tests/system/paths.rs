@@ -47,3 +47,36 @@ async fn a_listing_has_the_exact_sizes_of_files_with_writers() {
         assert_eq!(entry.name.0, entry.attributes.unwrap().size.to_string());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn calls_by_path_survive_the_replacement_of_a_directory() {
+    for call_index in 0..7 {
+        let cluster = Cluster::start().await;
+        let ((client, link), (other, _)) =
+            (cluster.start_client(WaitPolicy::Timeout), cluster.start_client(WaitPolicy::Timeout));
+        let (reader, writer) = (client.get_file_system(), other.get_file_system());
+        for path in ["/current", "/next"] {
+            other.create_path(ROOT, path, 0o777, NewFile::Directory).await.unwrap();
+        }
+        other.create_path(ROOT, "/next/entry", 0o777, NewFile::Directory).await.unwrap();
+        // The replacement follows the lookup of `/current`.
+        link.set_interceptor(|_| Fault::DelayReply(std::time::Duration::from_millis(200)));
+        let replacement = async {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            other.rename_path(ROOT, "/next", "/current", RenameMode::Replace).await.unwrap();
+        };
+        let call = async {
+            match call_index {
+                0 => reader.list_directory("/current").await.map(drop),
+                1 => reader.get_striping("/current").await.map(drop),
+                2 => reader.get_attributes("/current/entry").await.map(drop),
+                3 => reader.open_file("/current/file", &OpenOptions::for_creating(0o644)).await.map(drop),
+                4 => reader.create_directory("/current/directory", 0o777).await.map(drop),
+                5 => reader.rename_entry("/current/entry", "/current/renamed", RenameMode::Replace).await,
+                _ => reader.remove_entry("/current/entry").await,
+            }
+        };
+        assert_eq!(tokio::join!(call, replacement).0, Ok(()), "call_index={call_index}");
+        assert_eq!(writer.get_attributes("/next").await, Err(FileError::NotFound.into()));
+    }
+}
