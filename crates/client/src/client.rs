@@ -20,6 +20,8 @@ use crate::open_file::OpenFile;
 use crate::session::LayoutLockReference;
 use crate::{Account, ClientDescription, ClientOptions, Error, File, Result, SessionOptions, find_slurm_job};
 
+/// A program is read to be executed.
+const READ_MASK: u8 = (libc::R_OK | libc::X_OK) as u8;
 const WRITE_MASK: u8 = libc::W_OK as u8;
 
 /// A connection to one cluster. Clones are cheap and share one session.
@@ -112,11 +114,13 @@ impl Client {
     }
 
     /// Opens a regular file. `mask` has the bits of `access(2)`: 4 read, 2 write, 1 execute. With 8, as with `O_NOATIME`,
-    /// the open sets no access time.
+    /// the open sets no access time. Without 4 or 1, reads fail with [`FileError::AccessDenied`].
     pub async fn open_file(&self, user: &User, file: FileId, mut mask: u8) -> Result<File> {
         self.trace_file_call("open_file", file, async {
             let mode = if mask & WRITE_MASK == 0 { AccessMode::Read } else { AccessMode::ReadWrite };
             let layout_lock = LayoutLockReference::new(&self.context, file, mode);
+            // A mount also reads through write-only handles, to fill and compare pages.
+            let is_readable = mask & READ_MASK != 0 || self.context.is_mount();
             loop {
                 let result = if mode == AccessMode::Read {
                     OpenFile::open_for_reading(&self.context, user, file, mask).await
@@ -131,7 +135,7 @@ impl Client {
                     Err(Error::File(FileError::InvalidArgument)) if mask & NO_ACCESS_TIME_FLAG != 0 => {
                         mask &= !NO_ACCESS_TIME_FLAG
                     }
-                    result => return Ok(File::new(result?, layout_lock, user.clone())),
+                    result => return Ok(File::new(result?, layout_lock, user.clone(), is_readable)),
                 }
             }
         })
@@ -176,7 +180,7 @@ impl Client {
             if let Some(session) = self.context.sessions.get_current() {
                 self.context.retain_new_file(open_file.clone(), session.id);
             }
-            let file = File::new(open_file, layout_lock, user.clone());
+            let file = File::new(open_file, layout_lock, user.clone(), true);
             // A new file is empty, so its attributes are exact.
             Ok((file, Attributes { is_exact: true, ..created.attributes }))
         })
@@ -230,6 +234,9 @@ impl Client {
     /// After a cancellation it returns `None`, as soon as nothing that `call` has sent can take effect any more.
     /// That takes up to 4 s. A change of size, and an append across a stripe unit's end, cannot be withdrawn, so it
     /// waits for their outcome.
+    ///
+    /// It also waits for the changes that `call` has dropped itself, even if `call` ends. It covers no future that
+    /// `call` only borrows, and no task that it spawns.
     pub async fn run_until_cancelled<T>(
         &self,
         call: impl Future<Output = T>,

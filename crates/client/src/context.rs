@@ -25,6 +25,7 @@ use stripefs_runtime::Runtime;
 use tokio::sync::oneshot;
 
 use crate::activity::{Account, Meter};
+use crate::background_call::run_in_background;
 use crate::cache::Cache;
 use crate::clock::ClockEstimate;
 use crate::handover::Handover;
@@ -90,6 +91,7 @@ impl Context {
         options: SessionOptions,
     ) -> Self {
         let (id, meter) = (ClientId(runtime.get_random()), Arc::<Meter>::default());
+        meter.jobs.set_client(id);
         let tracer = Arc::new(CallTracer::new(runtime.clone(), transport.clone()));
         let transport = Arc::new(JobTransport { inner: transport, meter: meter.clone() });
         let transport: Arc<dyn Transport> = Arc::new(TracedTransport(transport));
@@ -164,7 +166,7 @@ impl Context {
     {
         let _wait = Wait::begin(DelayCause::Metadata);
         let start_time = self.runtime.get_boot_time();
-        match Box::pin(join()).await {
+        match run_in_background(&self.runtime, self.is_mount(), join()).await {
             Err(error) => self.retry_until_timeout(start_time, error, join).await,
             result => result,
         }
@@ -405,7 +407,10 @@ impl Context {
     ) -> Result<C::Response> {
         let _wait = Wait::begin(DelayCause::Metadata);
         tracing::trace!(call = std::any::type_name::<C>());
-        let response = self.metadata.call_on_lane(lane, call, timeout).await?;
+        // One call searches for the leader on behalf of all.
+        let metadata = self.metadata.clone();
+        let call = async move { metadata.call_on_lane(lane, call, timeout).await };
+        let response = run_in_background(&self.runtime, self.is_mount(), call).await?;
         self.last_reply_time.store(self.runtime.get_boot_time().0, Ordering::Relaxed);
         Ok(response)
     }

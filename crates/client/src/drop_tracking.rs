@@ -1,9 +1,9 @@
 //! Attributes dropped changes to the calls that have dropped them.
 
 use std::cell::RefCell;
-use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
 use stripefs_layout::BootTime;
 use tokio::sync::SetOnce;
@@ -67,36 +67,53 @@ impl Drop for TrackingScope<'_> {
     }
 }
 
-struct TrackedCall<'a, F, H: FnOnce(ChangeEnds)> {
-    call: Pin<&'a mut Option<F>>,
-    ends: ChangeEnds,
-    handle_drop: Option<H>,
-}
+/// `pin_project!` cannot parse this bound.
+trait DropHandler: FnOnce(ChangeEnds) {}
 
-impl<F, H: FnOnce(ChangeEnds)> Drop for TrackedCall<'_, F, H> {
-    fn drop(&mut self) {
-        if let Some(handle_drop) = self.handle_drop.take().filter(|_| !std::thread::panicking()) {
-            self.ends.track_drops(|| self.call.set(None));
-            handle_drop(std::mem::take(&mut self.ends));
+impl<H: FnOnce(ChangeEnds)> DropHandler for H {}
+
+pin_project_lite::pin_project! {
+    /// An `async fn` would store `call` twice.
+    struct TrackedCall<F, H: DropHandler> {
+        #[pin]
+        call: Option<F>,
+        ends: ChangeEnds,
+        handle_drop: Option<H>,
+    }
+
+    impl<F, H: DropHandler> PinnedDrop for TrackedCall<F, H> {
+        fn drop(this: Pin<&mut Self>) {
+            let mut this = this.project();
+            if let Some(handle_drop) = this.handle_drop.take().filter(|_| !std::thread::panicking()) {
+                this.ends.track_drops(|| this.call.set(None));
+                handle_drop(std::mem::take(this.ends));
+            }
         }
     }
 }
 
-/// Returns the output of `call` and the changes that it has dropped. If the result is dropped after its first poll,
-/// `handle_drop` gets those changes, including the ones that were running.
-pub(crate) async fn track_call<F: Future>(
+impl<F: Future, H: FnOnce(ChangeEnds)> Future for TrackedCall<F, H> {
+    type Output = (F::Output, ChangeEnds);
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let mut this = self.project();
+        let output = ready!(this.ends.track_drops(|| {
+            let call = this.call.as_mut().as_pin_mut().expect("a completed call is not polled again");
+            let output = ready!(call.poll(context));
+            // A combinator may keep its unfinished futures until it is dropped.
+            this.call.set(None);
+            Poll::Ready(output)
+        }));
+        *this.handle_drop = None;
+        Poll::Ready((output, std::mem::take(this.ends)))
+    }
+}
+
+/// Returns the output of `call` and the changes that it has dropped. If the result is dropped earlier, `handle_drop`
+/// gets those changes, including the ones that were running.
+pub(crate) fn track_call<F: Future>(
     call: F,
     handle_drop: impl FnOnce(ChangeEnds),
-) -> (F::Output, ChangeEnds) {
-    let call = pin!(Some(call));
-    let mut tracked = TrackedCall { call, ends: ChangeEnds::default(), handle_drop: Some(handle_drop) };
-    let TrackedCall { call, ends, .. } = &mut tracked;
-    let output = poll_fn(|context| {
-        ends.track_drops(|| call.as_mut().as_pin_mut().expect("call is set until the drop").poll(context))
-    })
-    .await;
-    // A combinator may keep its unfinished futures until it is dropped.
-    ends.track_drops(|| call.set(None));
-    tracked.handle_drop = None;
-    (output, std::mem::take(&mut tracked.ends))
+) -> impl Future<Output = (F::Output, ChangeEnds)> {
+    TrackedCall { call: Some(call), ends: ChangeEnds::default(), handle_drop: Some(handle_drop) }
 }

@@ -17,6 +17,7 @@ use stripefs_protocol::metadata::{
 };
 use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
+use crate::background_call::run_in_background;
 use crate::context::Context;
 use crate::open_file::{LockEpoch, LockRequest, OpenFile, OwnBlocks, ReadPattern, SeekTarget};
 use crate::session::LayoutLockReference;
@@ -142,7 +143,10 @@ impl State {
 /// An open regular file. Any number of calls may run on it at once, and each may be dropped.
 ///
 /// Dropping the handle closes it in the background.
-pub struct File {
+pub struct File(Arc<FileState>);
+
+/// Running calls share it.
+struct FileState {
     id: FileId,
     user: User,
     state: RwLock<State>,
@@ -150,6 +154,8 @@ pub struct File {
     account: Account,
     /// False in a service that acts for others, which knows the calls that other clients wait for.
     applies_limits: bool,
+    is_mount: bool,
+    is_readable: bool,
     tracer: Arc<CallTracer>,
 }
 
@@ -161,7 +167,12 @@ fn check_range(offset: u64, length: u64) -> Result<()> {
 }
 
 impl File {
-    pub(crate) fn new(file: Arc<OpenFile>, layout_lock: LayoutLockReference, user: User) -> Self {
+    pub(crate) fn new(
+        file: Arc<OpenFile>,
+        layout_lock: LayoutLockReference,
+        user: User,
+        is_readable: bool,
+    ) -> Self {
         let (number, lock_epoch) = (file.context.runtime.get_random(), file.get_lock_epoch());
         let value = HandleRecord {
             number,
@@ -175,7 +186,7 @@ impl File {
         };
         let mut record = None;
         file.context.write_record(&mut record, || value.clone());
-        Self::from_record(file, layout_lock, record, value)
+        Self::from_record(file, layout_lock, record, value, is_readable)
     }
 
     /// Returns a predecessor's handle.
@@ -186,6 +197,7 @@ impl File {
             layout_lock,
             Some(record),
             value,
+            true,
         )
     }
 
@@ -194,11 +206,13 @@ impl File {
         layout_lock: LayoutLockReference,
         record: Option<Record<HandleRecord>>,
         HandleRecord { number, user, file: id, lock_epoch, has_exclusive_lock, write_error, .. }: HandleRecord,
+        is_readable: bool,
     ) -> Self {
         file.locking_handles.lock().extend(has_exclusive_lock.then_some((number, (user.uid, lock_epoch))));
         let account = Account::new(&file.context.meter, user.uid, file.context.options.job, Some(id));
         file.context.meter.jobs.set_file_account(id, &account);
         let (tracer, applies_limits) = (file.context.tracer.clone(), file.context.options.uid.is_some());
+        let is_mount = file.context.is_mount();
         let ((read_pattern, own_blocks), record) = (Default::default(), Mutex::new(record));
         let handle = Arc::new(Handle {
             uid: user.uid,
@@ -212,15 +226,17 @@ impl File {
         });
         let write_error = write_error.map(|(errno, message)| Error::Recovered { errno, message });
         let write_error = write_error.map_or_else(OnceLock::new, OnceLock::from);
-        Self {
+        Self(Arc::new(FileState {
             id,
             user,
             state: RwLock::new(State::Open(handle)),
             write_error,
             account,
             applies_limits,
+            is_mount,
+            is_readable,
             tracer,
-        }
+        }))
     }
 
     /// Returns the number by which a successor finds this handle; see [`Client::recover_state`].
@@ -230,25 +246,39 @@ impl File {
     }
 
     fn get_handle(&self) -> Result<Arc<Handle>> {
-        match &*self.state.read() {
+        match &*self.0.state.read() {
             State::Open(handle) => handle.file.context.check_open().map(|()| handle.clone()),
             State::Closed { .. } => Err(Error::Closed),
         }
     }
 
     fn trace_call<F: Future>(&self, name: &'static str, call: F) -> TracedCall<'_, F> {
-        self.tracer.trace_call(name, Some(self.id), call)
+        self.0.tracer.trace_call(name, Some(self.0.id), call)
+    }
+
+    /// Like [`Self::trace_call`], for a call that can hold state for which other calls wait.
+    fn run_call<F>(
+        &self,
+        name: &'static str,
+        start_call: impl FnOnce(Self) -> F + Send + 'static,
+    ) -> impl Future<Output = F::Output>
+    where
+        F: Future<Output: Send + 'static> + Send + 'static,
+    {
+        let file = Self(self.0.clone());
+        let call = async move { file.trace_call(name, start_call(Self(file.0.clone()))).await };
+        run_in_background(&self.0.tracer.runtime, self.0.is_mount, call)
     }
 
     fn get_time(&self) -> BootTime {
-        self.tracer.runtime.get_boot_time()
+        self.0.tracer.runtime.get_boot_time()
     }
 
     /// Charges a completed call of `size` bytes, and waits until the limits of its job and its user permit its return.
     /// It then holds nothing that another client could need.
     #[doc(hidden)]
     pub async fn wait_for_limits(&self, size: u64) {
-        self.account.wait_for_limits(&self.tracer.runtime, size).await;
+        self.0.account.wait_for_limits(&self.0.tracer.runtime, size).await;
     }
 
     async fn complete_transfer(
@@ -257,8 +287,8 @@ impl File {
         length: usize,
         start_time: BootTime,
     ) {
-        record(&self.account, length, self.get_time() - start_time);
-        if self.applies_limits {
+        record(&self.0.account, length, self.get_time() - start_time);
+        if self.0.applies_limits {
             self.wait_for_limits(length as u64).await;
         }
     }
@@ -275,7 +305,7 @@ impl File {
     /// Remembers a failed write, because some I/O libraries check only the result of sync or close.
     fn record_write<T>(&self, result: Result<T>) -> Result<T> {
         result.inspect_err(|error| {
-            if self.write_error.set(error.clone()).is_ok()
+            if self.0.write_error.set(error.clone()).is_ok()
                 && let Ok(handle) = self.get_handle()
                 && let Some(record) = &mut *handle.record.lock()
             {
@@ -287,23 +317,26 @@ impl File {
     }
 
     fn check_writes(&self) -> Result<()> {
-        self.write_error.get().map_or(Ok(()), |error| Err(Error::EarlierWriteFailed(Box::new(error.clone()))))
+        self.0
+            .write_error
+            .get()
+            .map_or(Ok(()), |error| Err(Error::EarlierWriteFailed(Box::new(error.clone()))))
     }
 
     /// Returns the file's ID, which is also its inode number in a mount.
     pub fn get_id(&self) -> FileId {
-        self.id
+        self.0.id
     }
 
     /// Attributes this handle's reads and writes to the Slurm job of `opener`.
     #[doc(hidden)]
     pub fn set_opener(&self, opener: &Account) {
-        self.account.set_opener(opener);
+        self.0.account.set_opener(opener);
     }
 
     /// Returns the generation of the cached layout.
     pub fn get_generation(&self) -> Generation {
-        match &*self.state.read() {
+        match &*self.0.state.read() {
             State::Open(handle) => handle.file.get_generation(),
             State::Closed { generation, .. } => *generation,
         }
@@ -346,14 +379,17 @@ impl File {
 
     /// Like [`Self::read_at`], without copying the fragments and stripe units into one buffer.
     pub async fn read_vectored_at(&self, offset: u64, length: usize) -> Result<ByteChain> {
-        self.trace_call("read_at", async {
-            let (handle, start_time) = (self.get_handle()?, self.get_time());
+        self.run_call("read_at", move |file| async move {
+            let (handle, start_time) = (file.get_handle()?, file.get_time());
+            if !file.0.is_readable {
+                return Err(FileError::AccessDenied.into());
+            }
             let range = offset..offset.saturating_add(length as u64).min(MAX_FILE_SIZE);
             let data = match handle.file.read_through_cache(range.clone(), &handle.read_pattern).await? {
                 Some(data) => data,
                 None => handle.file.read_through_blocks(range, &handle.own_blocks).await?,
             };
-            self.complete_transfer(Account::record_read, data.len(), start_time).await;
+            file.complete_transfer(Account::record_read, data.len(), start_time).await;
             Ok(data)
         })
         .await
@@ -361,8 +397,8 @@ impl File {
 
     /// Returns once all of `data` is durable.
     pub async fn write_at(&self, offset: u64, data: Bytes) -> Result<()> {
-        self.trace_call("write_at", async {
-            let (handle, start_time) = (self.get_writable_handle()?, self.get_time());
+        self.run_call("write_at", move |file| async move {
+            let (handle, start_time) = (file.get_writable_handle()?, file.get_time());
             if data.is_empty() {
                 return Ok(());
             }
@@ -370,8 +406,8 @@ impl File {
             check_range(offset, length as u64)?;
             let write =
                 || handle.file.write_through_blocks((offset, data), handle.lock_epoch, &handle.own_blocks);
-            self.record_write(handle.change_content(&self.user, write).await)?;
-            self.complete_transfer(Account::record_write, length, start_time).await;
+            file.record_write(handle.change_content(&file.0.user, write).await)?;
+            file.complete_transfer(Account::record_write, length, start_time).await;
             Ok(())
         })
         .await
@@ -404,7 +440,7 @@ impl File {
             let write =
                 handle.file.write_back(offset, data, runs, origin, handle.lock_epoch, elapsed_quota_wait);
             self.record_write(write.await)
-                .inspect(|()| self.account.record_write(length, self.get_time() - start_time))
+                .inspect(|()| self.0.account.record_write(length, self.get_time() - start_time))
         })
         .await
     }
@@ -446,7 +482,8 @@ impl File {
     /// several steps. Once the first is sent, the call has no timeout and continues even if it is dropped.
     pub async fn append_data(&self, data: Bytes) -> Result<u64> {
         if data.is_empty() {
-            return self.get_writable_handle()?.file.query_size().await;
+            self.get_writable_handle()?;
+            return self.get_size().await;
         }
         Ok(self
             .append_record(data, None)
@@ -463,19 +500,19 @@ impl File {
     }
 
     async fn append_record(&self, data: Bytes, expected_offset: Option<u64>) -> Result<Option<u64>> {
-        self.trace_call("append_data", async {
-            let (handle, length, start_time) = (self.get_writable_handle()?, data.len(), self.get_time());
+        self.run_call("append_data", move |file| async move {
+            let (handle, length, start_time) = (file.get_writable_handle()?, data.len(), file.get_time());
             if length as u64 > MAX_APPEND_SIZE {
                 return Err(Error::AppendTooLarge(length as u64));
             }
             let result = handle
-                .change_content(&self.user, || {
+                .change_content(&file.0.user, || {
                     Box::pin(handle.file.append(data, expected_offset, handle.lock_epoch))
                 })
                 .await;
-            let offset = self.record_write(result)?;
+            let offset = file.record_write(result)?;
             if offset.is_some() {
-                self.complete_transfer(Account::record_write, length, start_time).await;
+                file.complete_transfer(Account::record_write, length, start_time).await;
             }
             Ok(offset)
         })
@@ -485,12 +522,12 @@ impl File {
     /// Returns exact attributes, like `fstat(2)`.
     pub async fn get_attributes(&self) -> Result<Attributes> {
         let handle = self.get_handle()?;
-        Client { context: handle.file.context.clone() }.get_attributes(self.id).await
+        Client { context: handle.file.context.clone() }.get_attributes(self.0.id).await
     }
 
     /// Returns the exact size. It asks at most the storage servers, unless the file has no objects.
     pub async fn get_size(&self) -> Result<u64> {
-        self.trace_call("get_size", async { self.get_handle()?.file.query_size().await }).await
+        self.run_call("get_size", move |file| async move { file.get_handle()?.file.query_size().await }).await
     }
 
     /// Returns the size and the modification time, cheaply enough to be polled. While the file has no writers
@@ -505,7 +542,7 @@ impl File {
     #[doc(hidden)]
     pub fn set_lease_listener(&self, listener: Weak<dyn LeaseListener>) -> Option<Duration> {
         let context = &self.get_handle().ok()?.file.context;
-        context.cache.set_listener(self.id, listener, context.runtime.get_boot_time())
+        context.cache.set_listener(self.0.id, listener, context.runtime.get_boot_time())
     }
 
     /// Fails with [`Error::LockLost`] if this handle was open when the session lost its locks on the file.
@@ -518,7 +555,7 @@ impl File {
     pub async fn set_size(&self, size: u64) -> Result<()> {
         self.get_writable_handle()?;
         let changes = AttributeChanges { size: Some(size), ..AttributeChanges::default() };
-        self.change_attributes(&self.user, changes).await.map(drop)
+        self.change_attributes(&self.0.user, changes).await.map(drop)
     }
 
     /// Returns whether it has done the work of [`Self::set_size`], which it may if `size` is the file's size.
@@ -548,34 +585,34 @@ impl File {
                 self.check_locks()?;
             }
             let is_writable = handle.layout_lock.mode == AccessMode::ReadWrite;
-            handle.file.context.change_attributes(user, self.id, changes, is_writable, lock_session).await
+            handle.file.context.change_attributes(user, self.0.id, changes, is_writable, lock_session).await
         })
         .await
     }
 
     /// Replaces `range` with a hole, and keeps the size.
     pub async fn punch_hole(&self, range: Range<u64>) -> Result<()> {
-        self.trace_call("punch_hole", async {
-            let handle = self.get_writable_handle()?;
+        self.run_call("punch_hole", move |file| async move {
+            let handle = file.get_writable_handle()?;
             let punch = || async {
-                handle.file.clear_privileges_before_punch(&self.user).await?;
+                handle.file.clear_privileges_before_punch(&file.0.user).await?;
                 handle.file.punch_hole(range, handle.lock_epoch).await
             };
-            self.record_write(handle.change_content(&self.user, punch).await)
+            file.record_write(handle.change_content(&file.0.user, punch).await)
         })
         .await
     }
 
     /// Allocates the objects of `range`, and with `extends` raises the size to its end. It reserves no space.
     pub async fn allocate_range(&self, range: Range<u64>, extends: bool) -> Result<()> {
-        self.trace_call("allocate_range", async {
-            let handle = self.get_writable_handle()?;
+        self.run_call("allocate_range", move |file| async move {
+            let handle = file.get_writable_handle()?;
             if range.is_empty() {
                 return Err(FileError::InvalidArgument.into());
             }
             check_range(range.end, 0)?;
             handle
-                .change_content(&self.user, || handle.file.allocate(range, extends, handle.lock_epoch))
+                .change_content(&file.0.user, || handle.file.allocate(range, extends, handle.lock_epoch))
                 .await
         })
         .await
@@ -583,14 +620,18 @@ impl File {
 
     /// Returns the first data offset at or after `offset`, or `None` (`ENXIO`).
     pub async fn seek_data(&self, offset: u64) -> Result<Option<u64>> {
-        self.trace_call("seek_data", async { self.get_handle()?.file.seek(offset, SeekTarget::Data).await })
-            .await
+        self.run_call("seek_data", move |file| async move {
+            file.get_handle()?.file.seek(offset, SeekTarget::Data).await
+        })
+        .await
     }
 
     /// Returns the first hole offset at or after `offset`, or `None` (`ENXIO`) at or past the end of the file.
     pub async fn seek_hole(&self, offset: u64) -> Result<Option<u64>> {
-        self.trace_call("seek_hole", async { self.get_handle()?.file.seek(offset, SeekTarget::Hole).await })
-            .await
+        self.run_call("seek_hole", move |file| async move {
+            file.get_handle()?.file.seek(offset, SeekTarget::Hole).await
+        })
+        .await
     }
 
     /// Fails if a write on this handle has failed. Every other write that has returned is durable.
@@ -607,7 +648,8 @@ impl File {
     /// If the session expires while the client holds a lock on a file, every handle that it has open on
     /// that file refuses writes with [`Error::LockLost`].
     pub async fn set_lock(&self, request: LockRequest) -> Result<()> {
-        self.trace_call("set_lock", self.get_handle()?.set_lock(&request, false)).await
+        self.run_call("set_lock", |file| async move { file.get_handle()?.set_lock(&request, false).await })
+            .await
     }
 
     /// Like [`Self::set_lock`], but waits for conflicting locks.
@@ -625,8 +667,10 @@ impl File {
             let handle = self.get_handle()?;
             let client = Client { context: handle.file.context.clone() };
             let outage = cancellation.clone().then(|()| client.context.wait_for_outage());
+            let request = request.clone();
+            let call = async move { handle.set_lock(&request, true).await };
             match client
-                .run_until_cancelled(handle.set_lock(&request, true), outage)
+                .run_until_cancelled(run_in_background(&self.0.tracer.runtime, self.0.is_mount, call), outage)
                 .await
                 .ok_or(Error::Cancelled)?
             {
@@ -646,8 +690,8 @@ impl File {
 
     /// Releases the locks of `owner` on this file. It sends no request if there are none.
     pub async fn release_locks(&self, owner: u64, family: LockFamily) -> Result<()> {
-        self.trace_call("release_locks", async {
-            let handle = self.get_handle()?;
+        self.run_call("release_locks", move |file| async move {
+            let handle = file.get_handle()?;
             handle.file.release_locks(handle.number, owner, family).await
         })
         .await
@@ -655,8 +699,8 @@ impl File {
 
     /// Releases the locks that were taken through this handle, and fails like [`Self::sync_data`].
     pub async fn close(&self) -> Result<()> {
-        self.trace_call("close", async {
-            let state = self.state.write().close_handle();
+        self.run_call("close", move |file| async move {
+            let state = file.0.state.write().close_handle();
             let result = match state {
                 State::Open(handle) => {
                     handle.run_change(handle.file.release_handle_locks(handle.number)).await
@@ -667,7 +711,7 @@ impl File {
                     None => Ok(()),
                 },
             };
-            self.check_writes().and(result)
+            file.check_writes().and(result)
         })
         .await
     }

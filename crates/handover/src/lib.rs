@@ -39,6 +39,7 @@ pub enum RecordKind {
     LockWait = 8,
     PageCopy = 9,
     PageLease = 10,
+    JobStatistics = 32,
     AppendOffsets = 11,
     RingPosition = 12,
     UnfinishedRequest = 16,

@@ -6,15 +6,16 @@ mod state;
 mod transport;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 pub use slurm::find_slurm_job;
-pub(crate) use state::JobState;
+pub(crate) use state::{JobRecord, JobState};
 use stripefs_flow::Flow;
-use stripefs_layout::FileId;
+use stripefs_handover::{Store, StoreError};
+use stripefs_layout::{BootTime, ClientId, FileId};
 use stripefs_protocol::metadata::JobOwner;
 use tokio::sync::Notify;
 pub(crate) use transport::JobTransport;
@@ -25,7 +26,9 @@ use crate::activity::WeakAccount;
 #[derive(Default)]
 pub(crate) struct JobTable {
     states: Mutex<BTreeMap<JobOwner, Arc<JobState>>>,
-    state_count: AtomicU64,
+    next_series: AtomicU64,
+    /// Set if the client can have a successor.
+    store: OnceLock<Store>,
     /// By file, the handle that has last been opened or become active. A batch or a read-ahead has no single caller.
     file_accounts: RwLock<FxHashMap<u64, WeakAccount>>,
     /// Spares a client without jobs the lookups in `file_accounts`.
@@ -35,10 +38,30 @@ pub(crate) struct JobTable {
 }
 
 impl JobTable {
+    /// Must precede the first state, so that the series of different clients differ.
+    pub(crate) fn set_client(&self, client: ClientId) {
+        self.next_series.store(client.0, Ordering::Relaxed);
+    }
+
+    /// Continues the predecessor's series, and keeps later ones in `store`.
+    pub(crate) fn recover_states(&self, store: &Store, now: BootTime) -> Result<(), StoreError> {
+        _ = self.store.set(store.clone());
+        for (record, totals) in store.take_records::<JobRecord>()? {
+            let owner = totals.owner;
+            let activity_time =
+                if totals.statistics == Default::default() { BootTime::default() } else { now };
+            let state = JobState::new(totals, Some(record), activity_time, self.job_activated.clone());
+            self.states.lock().insert(owner, Arc::new(state));
+        }
+        Ok(())
+    }
+
     pub(crate) fn get_state(&self, owner: JobOwner) -> Arc<JobState> {
         let create_state = || {
-            let number = self.state_count.fetch_add(1, Ordering::Relaxed);
-            Arc::new(JobState::new(owner, number, self.job_activated.clone()))
+            let series = self.next_series.fetch_add(1, Ordering::Relaxed);
+            let totals = JobRecord { owner, series, statistics: Default::default() };
+            let record = owner.job.and(self.store.get()).map(|store| store.insert(&totals));
+            Arc::new(JobState::new(totals, record, BootTime::default(), self.job_activated.clone()))
         };
         self.states.lock().entry(owner).or_insert_with(create_state).clone()
     }

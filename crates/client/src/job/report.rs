@@ -38,9 +38,9 @@ impl Context {
     async fn send_job_reports(&self, session: &Session) -> bool {
         let (table, term) = (&self.meter.jobs, self.sessions.get_quota_revision().leader_term);
         let states = Vec::from_iter(table.states.lock().values().cloned());
-        let rows = states.iter().filter_map(|state| {
-            Some((state, state.take_usage(self.id, term, self.runtime.get_boot_time())?))
-        });
+        let rows = states
+            .iter()
+            .filter_map(|state| Some((state, state.take_usage(term, self.runtime.get_boot_time())?)));
         for chunk in Vec::from_iter(rows).chunks(ReportJobs::MAX_ROW_COUNT) {
             let report =
                 ReportJobs { session: session.id, rows: chunk.iter().map(|(_, row)| row.clone()).collect() };

@@ -6,8 +6,10 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
 use stripefs_flow::TokenBucket;
-use stripefs_layout::{BootTime, ClientId};
+use stripefs_handover::{Persistent, Record, RecordKind};
+use stripefs_layout::BootTime;
 use stripefs_protocol::metadata::{
     CallKind, DelayCause, JobAllotment, JobOwner, JobShare, JobStatistics, JobUsage,
 };
@@ -31,10 +33,24 @@ struct Limiter {
     empty_time: Duration,
 }
 
-#[derive(Default)]
+/// The statistics of one series, which a successor continues.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct JobRecord {
+    pub(super) owner: JobOwner,
+    /// Differs from that of each other state of any client.
+    pub(super) series: u64,
+    pub(super) statistics: JobStatistics,
+}
+
+impl Persistent for JobRecord {
+    const KIND: RecordKind = RecordKind::JobStatistics;
+}
+
 struct Counters {
     limiters: [Limiter; 2],
-    statistics: JobStatistics,
+    totals: JobRecord,
+    /// A worker can be killed at any time, so each change of `totals` is stored.
+    record: Option<Record<JobRecord>>,
     /// Of the last report with calls.
     activity_time: BootTime,
     report_time: BootTime,
@@ -42,10 +58,15 @@ struct Counters {
     reported_term: Option<u64>,
 }
 
+impl Counters {
+    fn change_statistics(&mut self, change: impl FnOnce(&mut JobStatistics)) {
+        change(&mut self.totals.statistics);
+        self.record.iter_mut().for_each(|record| record.update(&self.totals));
+    }
+}
+
 pub(crate) struct JobState {
     owner: JobOwner,
-    /// Differs from that of each earlier state of this client.
-    number: u64,
     share: RwLock<Option<JobShare>>,
     is_limited: AtomicBool,
     /// It has made a call since the last report.
@@ -59,9 +80,17 @@ pub(crate) struct JobState {
 }
 
 impl JobState {
-    pub(super) fn new(owner: JobOwner, number: u64, activated: Arc<Notify>) -> Self {
-        let (share, is_limited, is_active, counters, queue) = Default::default();
-        Self { owner, number, share, is_limited, is_active, is_idle: true.into(), activated, counters, queue }
+    pub(super) fn new(
+        totals: JobRecord,
+        record: Option<Record<JobRecord>>,
+        activity_time: BootTime,
+        activated: Arc<Notify>,
+    ) -> Self {
+        let (share, is_limited, is_active, queue) = Default::default();
+        let (owner, (limiters, report_time, reported_term)) = (totals.owner, Default::default());
+        let counters =
+            Mutex::new(Counters { limiters, totals, record, activity_time, report_time, reported_term });
+        Self { owner, share, is_limited, is_active, is_idle: true.into(), activated, counters, queue }
     }
 
     pub(super) fn get_share(&self) -> Option<JobShare> {
@@ -84,7 +113,7 @@ impl JobState {
 
     pub(crate) fn record_call(&self, kind: CallKind, size: u64, latency: Duration) {
         if self.owner.job.is_some() {
-            self.counters.lock().statistics.record_call(kind, size, latency);
+            self.counters.lock().change_statistics(|statistics| statistics.record_call(kind, size, latency));
         }
         self.mark_active();
     }
@@ -101,7 +130,8 @@ impl JobState {
 
     /// Returns the time until the next attempt if a bucket is empty.
     fn charge_call(&self, size: u64, start_time: BootTime, now: BootTime) -> Option<Duration> {
-        let Counters { limiters, statistics, .. } = &mut *self.counters.lock();
+        let mut counters = self.counters.lock();
+        let limiters = &mut counters.limiters;
         let amounts = [size, 1];
         for (limiter, amount) in limiters.iter_mut().zip(amounts) {
             let delay = (limiter.bucket.get_ready_time() - now).min(RATE_POLL_INTERVAL);
@@ -114,12 +144,12 @@ impl JobState {
             limiter.bucket.charge_bytes(amount, limiter.rate, now, BURST_DURATION);
             limiter.used_amount += amount;
         }
-        statistics.throttled_time += now - start_time;
+        counters.change_statistics(|statistics| statistics.throttled_time += now - start_time);
         None
     }
 
     /// Returns `None` if the leader of `term` lacks nothing.
-    pub(super) fn take_usage(&self, client: ClientId, term: u64, now: BootTime) -> Option<JobUsage> {
+    pub(super) fn take_usage(&self, term: u64, now: BootTime) -> Option<JobUsage> {
         let counters = &mut *self.counters.lock();
         let is_active = self.is_active.swap(false, SeqCst);
         let was_idle = self.is_idle.swap(!is_active, SeqCst);
@@ -143,9 +173,9 @@ impl JobState {
         });
         Some(JobUsage {
             owner: self.owner,
-            series: client.0.wrapping_add(self.number),
+            series: counters.totals.series,
             demand,
-            statistics: self.owner.job.map(|_| Box::new(counters.statistics.clone())),
+            statistics: self.owner.job.map(|_| Box::new(counters.totals.statistics.clone())),
         })
     }
 

@@ -120,6 +120,7 @@ impl Client {
             page_leases: Mutex::new(page_leases.map(|(record, value)| (value.holder, record)).collect()),
             recovered_calls: Mutex::default(),
         });
+        context.meter.jobs.recover_states(store, context.runtime.get_boot_time())?;
         let files = context.recover_files(store)?;
         context.recover_calls(handover)?;
         let client = self.clone();
@@ -193,6 +194,7 @@ mod tests {
             .add_root::<ChangeRecord>("MetadataChange")
             .add_root::<MutationRecord>("ObjectMutation")
             .add_root::<PageLeaseRecord>("PageLease")
+            .add_root::<crate::job::JobRecord>("JobStatistics")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/handover.schema"));
     }
 }

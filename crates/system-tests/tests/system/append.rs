@@ -428,3 +428,22 @@ async fn a_size_after_a_stalled_append_needs_no_leader() {
     let size = reader.get_size().await.expect("the size waits for the leader");
     assert!([1, 1 + STALLED_LENGTH].contains(&size), "size={size}");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the record is inside the file")]
+async fn a_delayed_append_does_not_fill_a_hole_that_was_read() {
+    let cluster = Cluster::start().await;
+    let ((appender, link), (writer, _)) = (cluster.open_file().await, cluster.open_file().await);
+    appender.write_at(0, create_data(1, 10)).await.unwrap();
+    link.set_interceptor(|request| {
+        Fault::Delay(Duration::from_millis(get_operation(request).map_or(0, |_| 500)))
+    });
+    let write_and_read = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        writer.write_at(UNIT, create_data(3, 1)).await.unwrap();
+        read_runs(&writer).await
+    };
+    let (result, runs) = tokio::join!(appender.append_data_at(10, create_data(2, 10)), write_and_read);
+    assert_eq!(runs, [(1, 10), (0, UNIT - 10), (3, 1)]);
+    assert_eq!(result, Ok(false), "the record is inside the file");
+}

@@ -360,3 +360,22 @@ async fn each_unprivileged_change_of_the_content_clears_set_id_bits() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_handle_that_was_opened_without_read_permission_cannot_read() {
+    let cluster = Cluster::start().await;
+    let ((client, _), (root_file, _)) =
+        (cluster.start_client(WaitPolicy::Timeout), cluster.open_file().await);
+    root_file
+        .set_attributes(ROOT, AttributeChanges { mode: Some(0o622), ..Default::default() })
+        .await
+        .unwrap();
+    root_file.write_at(0, create_data(1, 10)).await.unwrap();
+    let user = User { uid: 1000, gid: 1000, supplementary_groups: Vec::new() };
+    for mask in [0, 2] {
+        let file = client.open_file(&user, root_file.get_id(), mask).await.unwrap();
+        assert_eq!(file.read_at(0, 10).await, Err(FileError::AccessDenied.into()), "mask={mask}");
+        assert_eq!(file.append_data(create_data(2, 10)).await.is_ok(), mask == 2);
+    }
+    assert_eq!(read_runs(&root_file).await, [(1, 10), (2, 10)]);
+}

@@ -200,3 +200,31 @@ async fn writes_that_wait_for_the_credit_of_a_silent_server_time_out_together() 
     assert!(results.into_iter().all(|result| result.is_err_and(|error| error.is_retryable())));
     assert!(start_time.elapsed() < Duration::from_secs(8), "{:?}", start_time.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_is_not_polled_blocks_no_other_call() {
+    use futures::FutureExt;
+
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    // This call searches for the leader.
+    let mut first_call = client.stat_path(ROOT, "/").boxed();
+    assert!(first_call.as_mut().now_or_never().is_none());
+    let file = open_striped(&client, 3).await;
+    file.write_at(0, create_data(1, 3 * UNIT)).await.unwrap();
+    // These lead a shared query of the size, and take all send credit.
+    let mut calls = vec![file.get_size().map(|result| result.map(drop)).boxed()];
+    let data = create_data(2, 16 * UNIT);
+    calls.extend((0..128).map(|_| file.write_at(0, data.clone()).boxed()));
+    assert!(calls.iter_mut().all(|call| call.now_or_never().is_none()));
+    let other_calls = async {
+        file.write_at(16 * UNIT, data.clone()).await.unwrap();
+        assert_eq!(file.get_size().await, Ok(32 * UNIT));
+    };
+    let result = tokio::time::timeout(std::time::Duration::from_secs(60), other_calls).await;
+    assert!(result.is_ok(), "a call waits for one that is not polled");
+    for call in calls {
+        call.await.unwrap();
+    }
+    first_call.await.unwrap();
+}

@@ -183,3 +183,26 @@ async fn statistics_count_each_call_once_across_leaders_and_only_for_their_user(
     ranks[2].client.close().await.unwrap();
     assert_eq!(get_totals(6).await, (1, [0, RECORD_SIZE + 10]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn statistics_survive_the_replacement_of_a_worker_and_of_the_leader() {
+    let cluster = Cluster::start().await;
+    let mut worker = crate::worker::Worker::start(&cluster).await;
+    for write_count in 1..=3 {
+        let opener = worker.client.create_account(0);
+        opener.set_job(7);
+        worker.file.set_opener(&opener);
+        // No report includes this write.
+        worker.file.write_at(0, create_data(1, 10)).await.unwrap();
+        worker.link.set_interceptor(|_| Fault::Refuse);
+        worker.kill_during(async |_| std::future::pending::<()>().await).await;
+        worker = worker.replace(&cluster);
+        for _ in 0..2 {
+            sleep_seconds(15).await;
+            let report = worker.client.get_job(7, 0).await.unwrap();
+            assert_eq!((report.client_count, report.statistics.sizes[1].sum), (1, 10 * write_count));
+            cluster.restart_metadata();
+        }
+        sleep_seconds(15).await;
+    }
+}

@@ -55,7 +55,8 @@ async fn a_write_is_not_repeated_after_its_object_has_forgotten_it() {
     let cluster = Cluster::start().await;
     // The second result gives the outcome of a write whose reply is lost.
     let start_unanswered_write = async || {
-        let (client, link) = cluster.start_client(WaitPolicy::Forever);
+        // Unlike the library, a mount does not repeat a write while that is not polled.
+        let (client, link) = cluster.start_mount();
         let file = open_striped(&client, 1).await;
         file.write_at(0, create_data(1, 1)).await.unwrap();
         let mut faults = vec![Fault::LoseReply(std::time::Duration::ZERO)];

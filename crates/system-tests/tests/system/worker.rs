@@ -15,7 +15,7 @@ pub const INFINITE_DELAY: Duration = Duration::from_secs(1_000_000);
 
 pub struct Worker {
     memory: SharedMemory,
-    client: Client,
+    pub client: Client,
     pub link: Arc<Link>,
     pub file: Arc<File>,
 }
