@@ -12,6 +12,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [State that went back in time, or exists twice](old-state.md)
 - [When every copy is on a rolled-back disk](rolled-back-disks.md)
 - [Changes that outlive their caller](late-writes.md)
+- [Calls that are not polled](unpolled-calls.md)
 - [A planned stop of a storage server](planned-stop.md)
 - [Counting what an outage affects](outage-status.md)
 - [Disk errors](disk-errors.md)

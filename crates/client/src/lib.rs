@@ -27,7 +27,7 @@
 //! - A call is atomic within one stripe unit. Larger calls that overlap in range and in time may
 //!   interleave, unless they hold a file lock.
 //! - A migration or a single failure delays a call, but returns no error. See [`WaitPolicy`] for the rest.
-//! - A call on a [`File`] runs from its first poll until it is dropped, even if it is not polled again.
+//! - A read, write or lock call runs from its first poll until it is dropped, even if it is not polled again.
 //! - A write that returns an error was applied earlier or never is. A call whose future is dropped may still
 //!   take effect, but not after an unlock of its file, [`Client::close`] or [`Client::run_until_cancelled`].
 

@@ -59,7 +59,8 @@ async fn calls_by_path_survive_the_replacement_of_a_directory() {
             other.create_path(ROOT, path, 0o777, NewFile::Directory).await.unwrap();
         }
         other.create_path(ROOT, "/next/entry", 0o777, NewFile::Directory).await.unwrap();
-        // The replacement follows the lookup of `/current`.
+        // With a known leader, the next request is the lookup of `/current`, which the replacement follows.
+        reader.get_attributes("/").await.unwrap();
         link.set_interceptor(|_| Fault::DelayReply(std::time::Duration::from_millis(200)));
         let replacement = async {
             tokio::time::sleep(std::time::Duration::from_millis(50)).await;
