@@ -107,9 +107,8 @@ impl KernelInode {
     async fn wait_for_blocked_raise(self: &Arc<Self>, raise: EarlyRaise) -> bool {
         loop {
             // A write-back that a truncate holds locks a page without a request.
-            if !self.may_get_stores() {
-                self.wait_for_pages(|pages| !pages.locked_ranges.is_empty()).await;
-            }
+            self.wait_for_pages(|pages| !pages.locked_ranges.is_empty() || pages.may_have_dirty_pages())
+                .await;
             sleep(SIZE_POLL_INTERVAL).await;
             match self.query_cached_size().await {
                 Some(size) if size >= raise.size => return true,
@@ -144,20 +143,21 @@ impl KernelInode {
             inode.pages.lock().truncate_invalidation_count -= 1;
             inode.state_change.notify_waiters();
         });
-        // The kernel sends no write-back before the reply.
-        let may_have_dirty_pages = self.pages.lock().may_have_dirty_pages();
-        match (cut_offset, may_have_dirty_pages) {
-            (None, true) => {}
-            (None, false) => _ = timeout(LOCK_TIMEOUT, invalidation).await,
-            (Some(_), false) => _ = invalidation.await,
-            (Some(_), true) => {
-                if timeout(LOCKED_PAGE_TIMEOUT, &mut invalidation).await.is_err() {
-                    tokio::select! {
-                        _ = invalidation => {}
-                        // There are too few threads for thousands of dirty pages.
-                        _ = timeout(4 * PARK_TIMEOUT, self.drop_or_lock_pages()) => {}
-                    }
-                }
+        // The kernel sends no write-back before the reply, and a program can dirty a page at any time.
+        let may_have_dirty_pages = || self.pages.lock().may_have_dirty_pages();
+        if cut_offset.is_none() {
+            if !may_have_dirty_pages() {
+                _ = timeout(LOCK_TIMEOUT, invalidation).await;
+            }
+            return;
+        }
+        while timeout(LOCKED_PAGE_TIMEOUT, &mut invalidation).await.is_err() {
+            if may_have_dirty_pages() {
+                return tokio::select! {
+                    _ = invalidation => {}
+                    // There are too few threads for thousands of dirty pages.
+                    _ = timeout(4 * PARK_TIMEOUT, self.drop_or_lock_pages()) => {}
+                };
             }
         }
     }
