@@ -164,7 +164,7 @@ impl RawEntry {
         let buffer_count = if is_vectored { self.length.into() } else { 1 };
         let ends_with_request = transfer.length / (rustix::param::page_size() as u64) + 2 * buffer_count
             < REQUEST_PAGE_COUNT
-            || !is_vectored && transfer.length == self.length.into();
+            || !is_vectored && transfer.length == u64::from(self.length);
         let has_parallel_requests = if is_vectored {
             (transfer.direction == Direction::Write || self.offset == POSITION_OFFSET)
                 && !buffers.clone().is_some_and(fits_one_request)

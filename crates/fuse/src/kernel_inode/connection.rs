@@ -16,6 +16,7 @@ use stripefs_client::{Attributes, FileId};
 
 use super::KernelInode;
 use super::secret_directory::SecretDirectory;
+use super::state::INFLATED_SIZE;
 use crate::notification_thread::run_notification;
 
 /// The kernel checks no permission for a name in `system.`, and sends the request under the inode lock.
@@ -105,6 +106,12 @@ impl Connection {
             Err(error) if error.raw_os_error() == Some(libc::EFAULT) => Ok(()),
             result => result,
         }
+    }
+
+    /// Raises the size to [`INFLATED_SIZE`]. A store displaces no reply if the kernel has that size already.
+    pub(super) fn inflate_size(&self, file: FileId) -> io::Result<()> {
+        self.displace_replies(file)?;
+        self.raise_size(file, INFLATED_SIZE)
     }
 
     /// Sends a store of `data_length` unreadable bytes.

@@ -15,7 +15,7 @@ use super::KernelInode;
 use super::connection::is_inode_absent;
 use super::last_page::REFRESH_POLL_INTERVAL;
 use super::pages::ListedRange;
-use super::state::{CacheState, INFLATED_SIZE, PARK_TIMEOUT};
+use super::state::{CacheState, PARK_TIMEOUT};
 use super::updates::FAILURE_INTERVAL;
 
 /// A sweep continues after pages that stay locked for this long.
@@ -179,7 +179,7 @@ impl KernelInode {
                 && state.begin_unleased_period(pages.has_writable_mapping(), Instant::now())
             {
                 // It fails only if the kernel has no such inode.
-                _ = self.context.connection.raise_size(self.file, INFLATED_SIZE);
+                _ = self.context.connection.inflate_size(self.file);
             }
             true
         };

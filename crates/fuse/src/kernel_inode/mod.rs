@@ -329,11 +329,11 @@ impl KernelInode {
 
     /// Records a request whose caller holds the inode lock exclusively.
     pub(crate) fn begin_locked_request(self: &Arc<Self>, holder: LockHolder, call: Call) -> LockedRequest {
-        let (start_version, had_lease) = self.change_state(|state| {
+        let (start_version, had_lease, leased_version) = self.change_state(|state| {
             state.add_lock_holder(holder, call.request_id);
-            (state.get_version(), state.has_lease())
+            (state.get_version(), state.has_lease(), state.get_leased_version())
         });
-        LockedRequest { inode: self.clone(), holder, call, start_version, had_lease }
+        LockedRequest { inode: self.clone(), holder, call, start_version, had_lease, leased_version }
     }
 
     /// Answers the mount's own request for the inode lock. No write can displace a refresh meanwhile.
@@ -388,6 +388,7 @@ pub(crate) struct LockedRequest {
     call: Call,
     start_version: Version,
     had_lease: bool,
+    leased_version: Version,
 }
 
 impl LockedRequest {
@@ -466,7 +467,7 @@ impl LockedRequest {
         if extends {
             // The raise would expose the pages from before the change.
             inode.invalidate_pages(range.clone()).await;
-            inode.raise_for_extension(end, |state| state.begin_early_raise(end, self.start_version)).await;
+            inode.raise_for_extension(end, |state| state.begin_early_raise(end, self.leased_version)).await;
         }
         let is_punch = inode.change_state(|state| {
             state.record_allocation(end, self.call.thread_id);
@@ -483,9 +484,9 @@ impl LockedRequest {
         self.inode.change_state(|state| state.record_inflated_extension(self.call.thread_id));
     }
 
-    /// Records a change after which the kernel's size is unknown.
-    pub(crate) fn record_unknown_size(&self) {
-        self.inode.change_state(CacheState::record_unknown_size);
+    /// Precedes a change of the size. The kernel is refreshed if the request ends before it has recorded the result.
+    pub(crate) fn begin_size_change(&self) {
+        self.inode.state.lock().begin_size_change();
     }
 }
 

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 
 use super::connection::{Connection, OwnCall};
 use super::last_page::LastPage;
-use super::state::{CacheState, INFLATED_SIZE, LOCK_TIMEOUT, PARK_TIMEOUT, Step};
+use super::state::{CacheState, LOCK_TIMEOUT, PARK_TIMEOUT, Step};
 use super::{KernelInode, Result, Version};
 use crate::convert::to_errno;
 use crate::task::start_task;
@@ -320,11 +320,10 @@ impl KernelInode {
             Err(errno) => Err(io::Error::from_raw_os_error(errno.code())),
         };
         // No read can lock that page.
-        let result = result.and_then(|()| connection.raise_size(self.file, INFLATED_SIZE));
+        let result = result.and_then(|()| connection.inflate_size(self.file));
         let mut state = self.state.lock();
         match &result {
-            // A page read has begun during this step.
-            Ok(()) if state.has_pages() => {}
+            Ok(()) if state.keeps_lease_after_inflation() => {}
             Ok(()) => self.release_lease(),
             Err(error) => tracing::warn!(file = %self.file, "extending writes are serialized: {error}"),
         }

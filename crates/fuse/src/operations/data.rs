@@ -203,8 +203,8 @@ impl FileSystem {
             Ok(())
         };
         let change_range = Box::pin(change_range.map_err(to_errno));
-        let result = open_file.inode.run_change(ChangeExtent::Range(range.clone()), change_range).await;
-        result.inspect_err(|_| request.record_unknown_size())?;
+        request.begin_size_change();
+        open_file.inode.run_change(ChangeExtent::Range(range.clone()), change_range).await?;
         request.complete_change(range, extends).await;
         Ok(())
     }
@@ -272,10 +272,12 @@ impl FileSystem {
                 if length > 0 {
                     let mut offset = destination_offset + copied_length;
                     if appends {
+                        request.begin_size_change();
                         let append = Box::pin(destination.file.append_data(data).map_err(to_errno));
                         offset = destination.inode.run_change(ChangeExtent::Append, append).await?;
                     } else {
                         destination.inode.check_copy(offset..offset + length)?;
+                        request.begin_size_change();
                         let write = Box::pin(destination.file.write_at(offset, data).map_err(to_errno));
                         destination
                             .inode
@@ -286,11 +288,7 @@ impl FileSystem {
                 }
                 Ok(length)
             };
-            let result = copy_chunk.await;
-            if result.is_err_and(|errno| errno != Errno::EOPNOTSUPP) {
-                request.record_unknown_size();
-            }
-            match result {
+            match copy_chunk.await {
                 Ok(length) if length == chunk_length => copied_length += length,
                 Ok(length) => return Ok(copied_length + length),
                 Err(errno) if copied_length == 0 => return Err(errno),

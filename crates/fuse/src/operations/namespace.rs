@@ -125,7 +125,7 @@ impl FileSystem {
             }
             (changes.size, changes.modification_time) = (None, Some(TimeChange::Now));
         }
-        let (user, changes_size) = (caller.get_user(), changes.size.is_some());
+        let user = caller.get_user();
         if changes.modification_time.is_some() {
             // A later write-back would replace the time. During a truncate the kernel sends none.
             if holder != LockHolder::Truncate {
@@ -148,12 +148,12 @@ impl FileSystem {
             open_file.file.set_attributes(&user, changes).await
         });
         let result = match extent {
-            Some(extent) => inode.run_change(extent, change).await,
+            Some(extent) => {
+                request.begin_size_change();
+                inode.run_change(extent, change).await
+            }
             None => change.await,
         };
-        if result.is_err() && changes_size {
-            request.record_unknown_size();
-        }
         self.report_forced_attributes(caller, request, requested_size, result).await
     }
 

@@ -51,6 +51,7 @@ impl CacheState {
     /// Must precede whatever gives the kernel one of `sizes`.
     pub(super) fn include_append_offsets(&mut self, sizes: Bounds) {
         self.append_offsets.sizes = Some(self.append_offsets.sizes.map_or(sizes, |old| old.include(sizes)));
+        self.include_checked_offsets(sizes);
     }
 
     pub(super) fn set_append_continuation(&mut self, offset: Option<u64>) {

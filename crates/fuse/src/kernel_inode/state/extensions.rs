@@ -105,6 +105,8 @@ impl CacheState {
 
     /// Records a write at `offset` whose caller holds the inode lock exclusively. It may continue the latest call.
     pub(super) fn record_exclusive_write(&mut self, offset: u64, thread_id: u32) {
+        // That size stands for every end past it.
+        let offset = offset.min(INFLATED_SIZE);
         let may_continue_call = self.unapplied_extension.is_some_and(|extension| extension.end == offset);
         self.record_applied_reply();
         self.record_applied_extension();

@@ -56,7 +56,8 @@ pub(super) const PARK_TIMEOUT: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Counts the reasons to update the kernel. An update covers those from before its query.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[cfg_attr(not(test), derive(Hash))]
 pub(super) struct Version(u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -175,6 +176,8 @@ pub(super) struct CacheState {
     writes: Vec<(u64, Write)>,
     write_count: u64,
     lock_holders: Vec<LockHolder>,
+    /// The lock's holder may have changed the file's size, and has not recorded the result.
+    has_unrecorded_change: bool,
     /// A forced reply is being prepared, which would undo an update.
     is_frozen: bool,
     unapplied_reply: Option<UnappliedReply>,
@@ -231,6 +234,7 @@ impl CacheState {
             writes: Vec::new(),
             write_count: 0,
             lock_holders: Vec::new(),
+            has_unrecorded_change: false,
             is_frozen: false,
             unapplied_reply: None,
             unapplied_extension: None,
@@ -295,6 +299,11 @@ impl CacheState {
 
     pub(super) fn has_lease(&self) -> bool {
         self.unleased_version.is_none()
+    }
+
+    /// Returns a version that stays current only while no other mount changes the size. None does without a lease.
+    pub(super) fn get_leased_version(&self) -> Version {
+        if self.has_lease() { self.requested_version } else { Version::default() }
     }
 
     /// No open returns before the first update.
@@ -544,9 +553,17 @@ impl CacheState {
         }
     }
 
+    /// Precedes a truncate, an allocation or a chunk of a copy. Its request can fail or be cancelled after the commit.
+    pub(super) fn begin_size_change(&mut self) {
+        self.has_unrecorded_change = true;
+    }
+
     pub(super) fn remove_lock_holder(&mut self, holder: LockHolder, now: Instant) {
         if holder.is_size_change() {
             self.record_answered_size_change(now);
+            if std::mem::take(&mut self.has_unrecorded_change) {
+                self.record_unknown_size();
+            }
         }
         if let Some(index) = self.lock_holders.iter().position(|other| *other == holder) {
             self.lock_holders.swap_remove(index);
@@ -557,10 +574,12 @@ impl CacheState {
 
     /// Precedes the reply to `fallocate` or `copy_file_range`, whose thread may raise the size to `end`.
     pub(super) fn record_allocation(&mut self, end: u64, thread_id: u32) {
-        self.is_probe_cached = true;
+        (self.is_probe_cached, self.has_unrecorded_change) = (true, false);
         self.record_extension(end, thread_id);
     }
 }
 
+#[cfg(test)]
+mod model;
 #[cfg(test)]
 mod tests;

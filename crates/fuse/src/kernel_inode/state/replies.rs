@@ -152,7 +152,7 @@ impl CacheState {
         self.abandon_creation();
         let kind =
             ReplyKind::Forced { size, is_truncate: self.has_truncate(), changes_size: !self.has_size(size) };
-        self.permissions = Some(permissions);
+        (self.permissions, self.has_unrecorded_change) = (Some(permissions), false);
         self.record_sent_size(size);
         self.widen_size(size);
         self.record_reply(kind, call, now);

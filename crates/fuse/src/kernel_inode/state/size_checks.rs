@@ -19,13 +19,14 @@ struct RunningCheck {
     raised_size: u64,
     /// The lowest size that has left the mount since it began.
     limit: u64,
+    /// Contains all append offsets since it began, which may be retired before it ends.
+    append_offsets: Option<Bounds>,
 }
 
 /// A measurement or a raise of the kernel's size. It displaces all replies from before its start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct SizeCheck {
     id: usize,
-    append_offsets: Option<Bounds>,
 }
 
 impl CacheState {
@@ -34,6 +35,12 @@ impl CacheState {
         let SizeChecks { min_size, running_checks } = &mut self.size_checks;
         *min_size = size.min(*min_size);
         running_checks.iter_mut().for_each(|check| check.limit = check.limit.min(size));
+    }
+
+    pub(super) fn include_checked_offsets(&mut self, sizes: Bounds) {
+        for check in &mut self.size_checks.running_checks {
+            check.append_offsets = Some(check.append_offsets.map_or(sizes, |old| old.include(sizes)));
+        }
     }
 
     /// Returns whether a measurement rules out that an append has `offset`.
@@ -48,16 +55,21 @@ impl CacheState {
     pub(super) fn begin_size_check(&mut self, raised_size: u64) -> SizeCheck {
         let checks = &mut self.size_checks.running_checks;
         let id = checks.last().map_or(0, |check| check.id + 1);
-        checks.push(RunningCheck { id, raised_size, limit: u64::MAX });
-        SizeCheck { id, append_offsets: self.append_offsets.sizes }
+        checks.push(RunningCheck {
+            id,
+            raised_size,
+            limit: u64::MAX,
+            append_offsets: self.append_offsets.sizes,
+        });
+        SizeCheck { id }
+    }
+
+    fn find_running_check(&self, check: SizeCheck) -> Option<&RunningCheck> {
+        self.size_checks.running_checks.iter().find(|other| other.id == check.id)
     }
 
     pub(super) fn get_size_limit(&self, check: SizeCheck) -> u64 {
-        self.size_checks
-            .running_checks
-            .iter()
-            .find(|other| other.id == check.id)
-            .map_or(0, |check| check.limit)
+        self.find_running_check(check).map_or(0, |check| check.limit)
     }
 
     /// Returns the highest size of a running early raise, or 0.
@@ -74,6 +86,7 @@ impl CacheState {
 
     /// Ends `check` with the result of `statx`. Returns false if that contradicts the state, which is then repaired.
     pub(crate) fn record_measurement(&mut self, check: SizeCheck, cached_size: Option<u64>) -> bool {
+        let append_offsets = self.find_running_check(check).and_then(|check| check.append_offsets);
         let min_size = self.end_size_check(check, cached_size.unwrap_or(0));
         let Some(size) = cached_size.filter(|_| self.has_handles()) else { return true };
         // No displacement stops a forced reply.
@@ -82,7 +95,7 @@ impl CacheState {
         }
         let is_expected = size >= INFLATED_SIZE
             || self.may_be_kernel_size(size)
-            || check.append_offsets.is_some_and(|sizes| sizes.contains(size));
+            || append_offsets.is_some_and(|sizes| sizes.contains(size));
         if !is_expected {
             self.include_append_offsets(Bounds::new(size));
             self.record_unknown_size();

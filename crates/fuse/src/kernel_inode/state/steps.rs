@@ -393,6 +393,11 @@ impl CacheState {
         true
     }
 
+    /// Returns whether a page read has begun during [`Step::Inflate`], or a reply may replace the inflated size.
+    pub(crate) fn keeps_lease_after_inflation(&self) -> bool {
+        self.has_pages() || !self.has_update()
+    }
+
     pub(crate) fn record_inflation(&mut self, has_succeeded: bool) {
         self.can_inflate = has_succeeded;
         match self.update.take() {

@@ -70,7 +70,7 @@ impl CacheState {
         }
         self.is_update_queued = false;
         self.write_count += 1;
-        let start_version = self.requested_version;
+        let start_version = self.get_leased_version();
         let write = Write {
             range,
             position,
@@ -96,7 +96,9 @@ impl CacheState {
             .iter_mut()
             .filter(|(other, _)| *other == id)
             .for_each(|(_, write)| write.position = position);
-        (position, !self.is_below_measured_size(offset) || self.has_old_append_offsets())
+        // A running raise has widened the offsets, which are old only after its end.
+        let may_be_raising = self.append_offsets.sizes.is_some_and(|sizes| sizes.min < sizes.max);
+        (position, !self.is_below_measured_size(offset) || may_be_raising || self.has_old_append_offsets())
     }
 
     pub(super) fn mark_overtaken_writes(&mut self) {
