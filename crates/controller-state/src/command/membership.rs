@@ -57,9 +57,13 @@ pub fn register_server(transaction: &mut dyn Transaction, register: Register) ->
             None => (ServerId(servers.len() as u32), ServerState::Active, Epoch::default(), Vec::new()),
         };
     if state == ServerState::Removed {
-        return refuse_request(format!(
-            "storage server {name:?} was removed; use another name and empty disks"
-        ));
+        let retention = crate::restore::get_retention(transaction)?;
+        let advice = if retention.is_some_and(|retention| retention.absent_servers.contains(&server)) {
+            "the metadata restore has lacked it, so keep its disks, and repeat that restore with them to recover their data"
+        } else {
+            "use another name and empty disks"
+        };
+        return refuse_request(format!("storage server {name:?} was removed; {advice}"));
     } else if incarnations.last() == Some(&incarnation) {
         return Ok(());
     } else if incarnations.contains(&incarnation) {

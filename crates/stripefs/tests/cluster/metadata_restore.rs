@@ -310,7 +310,10 @@ fn data_on_lost_servers_is_reported_and_is_recovered_when_one_returns() {
     assert_content(&cluster.open_file(0, "intact"), &model.0["intact"].1);
     let returned = NodeName::for_storage(3);
     let start = cluster.start_node(returned).and_then(|()| cluster.wait_until_ready(returned));
-    assert_contains(&start.unwrap_err().to_string(), "was removed");
+    assert_contains(
+        &start.unwrap_err().to_string(),
+        "was removed; the metadata restore has lacked it, so keep its disks",
+    );
 
     model.verify_files(cluster, &cluster.restore_metadata(&format!("{backup} --lost storage-4"), 0..4, 0));
 }
