@@ -7,6 +7,7 @@ mod disk_image;
 mod fault;
 mod history;
 mod injector;
+mod lifecycle;
 mod local_run;
 mod read_errors;
 mod user;
@@ -28,6 +29,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     Run(local_run::RunArguments),
     Workload(workload::WorkloadArguments),
+    Lifecycle(lifecycle::LifecycleArguments),
     /// The child process of a workload
     #[command(hide = true)]
     Caller,
@@ -52,6 +54,7 @@ fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Run(arguments) => arguments.run_command(),
         Command::Workload(arguments) => arguments.run_command(),
+        Command::Lifecycle(arguments) => arguments.run_command(),
         Command::Caller => workload::serve_requests(),
         Command::Check { history, faults } => check::check_files(&history, faults.as_deref()),
         Command::Settle { cluster, mount_point } => {

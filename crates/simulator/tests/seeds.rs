@@ -83,6 +83,8 @@ fn every_restore_of_the_metadata_matches_the_model() {
         "restored: Some(Unchanged)",
         "restored: Some(Rebuilt)",
         "restored beside a loss: Some(Damaged)",
+        "purge Checked",
+        "tier moved: true",
     ] {
         assert!(event_kinds.contains(kind), "no seed had the event {kind:?}");
     }

@@ -4,6 +4,7 @@
 mod changes;
 mod import;
 mod model;
+mod policies;
 mod procedure;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ use stripefs_protocol::metadata::ServerState;
 
 use self::changes::{SharedFile, Writer, create_file, read_file, unlink_path};
 use self::model::{Loss, is_intact};
+use self::policies::Policies;
 use self::procedure::Backup;
 use crate::administration::archive::HEALTHY_TIER;
 use crate::cluster::{Cluster, StorageMachine};
@@ -41,8 +43,8 @@ pub(crate) fn start_scenario(executor: &Arc<Executor>, recorder: &Arc<Recorder>,
     cluster.tier.set_faults(TierFaults { write_corruption_percent: 0, ..HEALTHY_TIER });
     process.spawn_task(cluster.clone().run_elections());
     let client = Arc::new(cluster.start_client(Host::Administrator, WaitPolicy::Forever));
-    let (files, backups, removed_names) = Default::default();
-    let mut scenario = Scenario { cluster, client, files, backups, removed_names };
+    let (files, backups, removed_names, policies) = Default::default();
+    let mut scenario = Scenario { cluster, client, files, backups, removed_names, policies };
     process.spawn_task(async move {
         let result = if options.restores_import {
             scenario.run_import_round().await
@@ -61,6 +63,7 @@ struct Scenario {
     backups: Vec<Backup>,
     /// The servers that earlier rounds have lost.
     removed_names: BTreeSet<String>,
+    policies: Option<Arc<Policies>>,
 }
 
 impl Scenario {
@@ -71,6 +74,11 @@ impl Scenario {
             self.wait_for_redundancy().await?;
             self.add_files().await?;
             if self.backups.is_empty() {
+                if random.draw_bool(0.4) {
+                    let creation = Policies::create(&cluster, &self.client);
+                    let policies = self.require_success("the creation of the policies", creation).await?;
+                    self.policies.insert(policies).start_steps(&self.client, None);
+                }
                 self.take_backup();
             }
             if random.draw_bool(0.4) {
@@ -211,6 +219,7 @@ impl Scenario {
         let lost = self.list_server_names(&lost_indexes);
         tracing::warn!(?loss, ?lost_indexes, "restoring {}", backup.id);
         let absent = AbsentServers { lost, removed: self.removed_names.clone() };
+        let start_time = cluster.executor.get_time();
         let restored_files = cluster.restore_metadata(backup.clone(), absent, loss.has_lost_tier).await?;
         let outcomes = BTreeMap::from_iter(restored_files.iter().map(|(id, file)| (*id, file.outcome)));
         tracing::warn!(?outcomes, "restored");
@@ -259,6 +268,7 @@ impl Scenario {
                 self.require_success("an unlink", unlink_path(&self.client, path)).await?;
             }
             self.files.iter().for_each(|file| self.start_writer(file));
+            self.policies.iter().for_each(|policies| policies.start_steps(&self.client, Some(start_time)));
         }
         Ok(lost_indexes)
     }

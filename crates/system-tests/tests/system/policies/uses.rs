@@ -201,9 +201,10 @@ async fn a_read_while_the_clock_was_ahead_stays_a_use() {
     setup.cluster.environment.set_wall_offset(YEAR_SECONDS);
     sleep_seconds(3).await;
     read_file(&setup.client, "/shared/read").await;
-    sleep_seconds(3).await;
+    // The client keeps the file open for 10 s, in which the leader would record another read.
+    sleep_seconds(15).await;
     setup.cluster.environment.set_wall_offset(0);
-    sleep_seconds(25).await;
+    sleep_seconds(15).await;
     assert_eq!(setup.list_selected_paths().await, ["/shared/unread"]);
 }
 
