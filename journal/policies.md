@@ -63,5 +63,14 @@ time counts as the latest possible one (`namespace/policy/last_use.rs`). None of
 | Classes in `--name` | Refused. | Supporting them. `[:upper:]` depends on the locale, and Rust's Unicode tables on the compiler, so replicas could select different files. |
 | `O_NOATIME` | A bit in the open's mask. A client repeats the open without it if an earlier leader refuses it. | The cluster version, which a mount does not know yet at its first open. |
 
+| Removed fix | The simulator, of 40 seeds | `stripefs-harness lifecycle`, one run of two rounds |
+|---|--:|---|
+| The mark of a purged orphan | 7 fail | Not run |
+| The time of a directory's rename | 1 fails | Fails |
+| The access time of `restore` | 1 fails | Passes |
+| The suspension after a restore | 2 fail, with `--restore` | Fails |
+| The restore as a use | None fails, with `--restore` | Fails. It passed until the model counted the restore as a use. |
+| The retention in `fsck --repair` | Not simulated | Fails. It passed until the absent servers were those of a new coded file, and `wait` preceded the repair. |
+
 **Cost.** One row for each renamed directory, and one more point read for each unlink and each change of attributes. A `release` or `migrate` rule acts up to
 half of its age, and at most 25 hours, later. A `release` without an age lets reads rewrite an inode hourly instead of daily.

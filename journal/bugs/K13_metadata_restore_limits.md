@@ -18,3 +18,6 @@ queued when its leader fails reaches only the next backup.
 `a_credential_stays_revoked`.
 
 **Cost.** The unreferenced fragments of a doubtful file stay until it is repacked or deleted.
+
+**Retested.** The queue of updates is now replicated. On real processes, a released file was truncated while the tier was away, and the leader was killed. After the tier's
+return, a restore of the earlier backup had the truncate.
