@@ -35,6 +35,7 @@ class Case:
     script_path: Path
     symptom: str
     is_intermittent: bool = False
+    cpu_count: int = CPUS_PER_CASE
 
 
 class Verdict(enum.Enum):
@@ -120,8 +121,9 @@ def run_cases(cases: list[Case], binary_path: Path, max_attempt_count: int = DEF
     """Run `cases` concurrently, each on CPUs of its own, and return the number of rejected verdicts."""
     all_cpus = sorted(os.sched_getaffinity(0))
     idle_cpu_sets: queue.Queue[list[int]] = queue.Queue()
-    for index in range(max(1, len(all_cpus) // CPUS_PER_CASE)):
-        idle_cpu_sets.put(all_cpus[index * CPUS_PER_CASE : (index + 1) * CPUS_PER_CASE])
+    cpu_count = max(case.cpu_count for case in cases)
+    for index in range(max(1, len(all_cpus) // cpu_count)):
+        idle_cpu_sets.put(all_cpus[index * cpu_count : (index + 1) * cpu_count])
 
     def report_case(case: Case) -> Verdict:
         cpus, start_time = idle_cpu_sets.get(), time.monotonic()
@@ -160,7 +162,10 @@ def main() -> int:
         parser.error("the cases create namespaces and mounts, and must run as root")
     default_names = [name for name, case in cases.items() if case.is_intermittent == arguments.intermittent]
     selected_cases = [cases[name] for name in arguments.names or default_names]
-    failure_count = run_cases(selected_cases, arguments.binary.resolve(), arguments.attempts)
+    failure_count = 0
+    for cpu_count in sorted({case.cpu_count for case in selected_cases}):
+        batch = [case for case in selected_cases if case.cpu_count == cpu_count]
+        failure_count += run_cases(batch, arguments.binary.resolve(), arguments.attempts)
     print(f"known issues: {len(selected_cases) - failure_count} as expected, {failure_count} unexpected")
     return int(failure_count > 0)
 

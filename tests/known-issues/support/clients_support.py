@@ -22,6 +22,16 @@ def wait_until(condition, timeout=20):
         time.sleep(0.01)
 
 
+def poll_condition(condition, timeout):
+    """Return whether `condition` has become true within `timeout` seconds."""
+    deadline = time.monotonic() + timeout
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.25)
+    return True
+
+
 def start_mount(cluster, name, options="rw", launcher=()):
     """Mount with a client credential, through the command `launcher`. Return the mount point and the ID of the started process."""
     mount_point, configuration = f"{cluster.directory}/{name}", f"{cluster.directory}/{name}-configuration"

@@ -1,0 +1,90 @@
+"""Helpers for cases in which one ordinary user affects another: their directories, processes and limits."""
+
+import os
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from clients_support import USER_ID, start_process
+from local_cluster import KIB, write_file
+from mount_support import BINARY_PATH
+
+OTHER_USER_ID = USER_ID + 1
+
+
+def start_shared_cluster(cluster, *flags):
+    """Start `cluster` with two mounts whose root directory every user may write."""
+    cluster.start_cluster("--mounts", 2, *flags)
+    os.chmod(cluster.directory, 0o755)
+    os.chmod(cluster.mounts[0], 0o1777)
+
+
+def create_user_directory(cluster, user_id):
+    """Return the paths of a new directory of `user_id` on both mounts."""
+    paths = [f"{mount}/{user_id}" for mount in cluster.mounts[:2]]
+    os.mkdir(paths[0])
+    os.chown(paths[0], user_id, user_id)
+    return paths
+
+
+def create_shared_file(cluster, name, content=b""):
+    """Return the paths of a new file with mode 0666 on both mounts."""
+    paths = [f"{mount}/{name}" for mount in cluster.mounts[:2]]
+    write_file(paths[0], content)
+    os.chmod(paths[0], 0o666)
+    return paths
+
+
+def start_as_user(user_id, function, *arguments):
+    """Return a connection whose `recv` gives the result of `function(*arguments)`."""
+    return start_process(lambda _: function(*arguments), user_id=user_id)[0]
+
+
+def run_script(user_id, directory, script, timeout=120):
+    """Run a shell script without a credential. $STRIPEFS is a descriptor's path, since `user_id` may not reach BINARY_PATH."""
+    with open(BINARY_PATH, "rb") as binary:
+        return subprocess.run(
+            ["timeout", "-s", "KILL", str(timeout), "bash", "-e", "-c", script],
+            cwd=directory,
+            user=user_id,
+            group=user_id,
+            extra_groups=[],
+            env={"PATH": os.defpath, "STRIPEFS": f"/proc/self/fd/{binary.fileno()}"},
+            pass_fds=[binary.fileno()],
+            stdout=subprocess.PIPE,
+            text=True,
+            check=False,
+        )
+
+
+def measure_seconds(function, *arguments):
+    start_time = time.monotonic()
+    function(*arguments)
+    return round(time.monotonic() - start_time, 1)
+
+
+def exhaust_rate_limit(directory):
+    """Write a file, after which the caller's next read or write waits 15 s under a limit of 64 KiB/s."""
+    with open(f"{directory}/earlier-output", "wb", buffering=0) as file:
+        file.write(b"header")
+        time.sleep(2.5)  # A limit takes effect within 2 s.
+        file.write(bytes(15 * 64 * KIB))  # This fits into one request of any kernel.
+
+
+def create_deep_directory(parent_path, depth, name, chain_count=16):
+    """Create `depth` nested directories called `name`, as `chain_count` concurrent chains. Return a descriptor of the deepest."""
+
+    def create_chain(index):
+        os.mkdir(f"{parent_path}/chain-{index}")
+        descriptor = os.open(f"{parent_path}/chain-{index}", os.O_PATH)
+        for _ in range(depth // chain_count):
+            os.mkdir(name, dir_fd=descriptor)
+            descriptor, parent_descriptor = os.open(name, os.O_PATH, dir_fd=descriptor), descriptor
+            os.close(parent_descriptor)
+        return descriptor
+
+    with ThreadPoolExecutor(chain_count) as executor:
+        descriptors = list(executor.map(create_chain, range(chain_count)))
+    for index in range(1, chain_count):
+        os.rename(f"{parent_path}/chain-{index}", "chain", dst_dir_fd=descriptors[index - 1])
+    return descriptors[-1]
