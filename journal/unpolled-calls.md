@@ -16,3 +16,6 @@ The call is behind a mutex. Its task polls it, and its caller's drop destroys it
 A mount polls all its calls, and its journal is local to the caller's task, so it spawns nothing.
 
 The first version stored a mount's call inline. That nested the benchmark's futures beyond the compiler's recursion limit, which a user's program could have met too, so each call is boxed.
+
+`stripefs bench` with 16 library writers on three busy CPUs showed no cost, in three alternating runs of a development build. Writes of 4 KiB reached 21.2 to 22.0 MiB/s before and 22.1 to 22.7 after,
+and those of 1 MiB 393 to 497 and 430 to 482.
