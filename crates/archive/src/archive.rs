@@ -80,6 +80,11 @@ impl Archive {
         }
     }
 
+    /// Returns whether the tier answers, and lacks the marker.
+    pub async fn is_absent(&self) -> bool {
+        matches!(self.tier.read_object(&self.get_marker_key(), None).await, Ok(None))
+    }
+
     /// Fails unless the tier holds this archive, in a format that this release reads.
     pub async fn check_marker(&self) -> Result<()> {
         let Some(marker) = self.read_marker().await? else { return Ok(()) };

@@ -94,6 +94,8 @@ pub struct Controller {
     pub(crate) orphan_check_lock: tokio::sync::Mutex<()>,
     /// Held from the admission of a higher copy count until its replicas have their reservations.
     pub(crate) copy_count_lock: tokio::sync::Mutex<()>,
+    /// Held from the check of a new failure domain's spelling until `cluster` has that domain.
+    pub(crate) new_domain_lock: tokio::sync::Mutex<()>,
     /// A copy of the stored row, so that a heartbeat reads no disk.
     pub(crate) tier: Mutex<Option<TierRecord>>,
     pub(crate) tier_load: crate::archive::TierLoad,
@@ -164,6 +166,7 @@ impl Controller {
             migration_end: Notify::new(),
             orphan_check_lock: Default::default(),
             copy_count_lock: Default::default(),
+            new_domain_lock: Default::default(),
             tier: Mutex::new(tier),
             tier_load: Default::default(),
             manifest_queue_change: Notify::new(),

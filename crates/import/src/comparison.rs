@@ -26,8 +26,9 @@ fn get_kind(source: &SourceInode) -> FileKind {
 fn is_copy(file: &Attributes, source: &SourceInode) -> bool {
     let version = source.version;
     (file.uid, file.gid, file.mode) == (source.uid, source.gid, source.mode & MODE_MASK)
-        && version.change_time <= file.change_time
-        && (file.kind == FileKind::Directory || file.modification_time == version.modification_time)
+        && (file.kind == FileKind::Directory
+            || (file.modification_time == version.modification_time
+                && version.change_time <= file.change_time))
         && (file.kind != FileKind::Regular || file.size == version.size)
 }
 

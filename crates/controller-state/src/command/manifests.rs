@@ -35,7 +35,7 @@ pub enum ManifestQueueChange {
         length: u64,
         stored_bytes: u64,
     },
-    /// Queues the next files that had a copy before `Enable`.
+    /// Queues the next files that had a copy before `Enable`, or before a move of the tier.
     ContinueBackfill,
 }
 

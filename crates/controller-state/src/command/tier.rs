@@ -11,7 +11,7 @@ use crate::record::FileUpdate;
 use crate::record::archive::{ArchiveCounters, TierRecord};
 use crate::record::tables::{
     ABANDONED_COPIES, ARCHIVE_COPIES, FILE_UNREFERENCED_COPIES, FILES, HAS_ABANDONED_TIER, LAST_BACKUP,
-    LAST_RETAINED_COPY, RETIRED_COPIES, TIER, UNREFERENCED_COPIES,
+    LAST_RETAINED_COPY, MANIFEST_BACKFILL_CURSOR, RETIRED_COPIES, TIER, UNREFERENCED_COPIES,
 };
 
 const INVALIDATION_BATCH_SIZE: usize = 256;
@@ -24,11 +24,20 @@ pub struct SetTier {
 }
 
 pub fn set_tier(transaction: &mut dyn Transaction, command: SetTier) -> Result<(), UpdateError> {
-    let revision = TIER.get_row(transaction, &())?.map_or(0, |record| record.configuration.revision);
+    let previous = TIER.get_row(transaction, &())?.map(|record| record.configuration);
+    let revision = previous.as_ref().map_or(0, |previous| previous.revision);
     check_condition(command.record.configuration.revision == revision + 1, "the tier has changed")?;
     let has_copies = !ARCHIVE_COPIES.scan_rows(transaction, &(), None, 1)?.is_empty();
     check_condition(!(has_copies && command.requires_no_copies), "the tier has its first copy")?;
     TIER.put_row(transaction, &(), &command.record);
+    // Truncates and changes of the owner update the old location up to this command.
+    let checksum = command.record.configuration.location.compute_checksum();
+    if has_copies
+        && previous.is_some_and(|previous| previous.location.compute_checksum() != checksum)
+        && crate::get_cluster_version(transaction)?.is_current()
+    {
+        MANIFEST_BACKFILL_CURSOR.put_row(transaction, &(), &ArchiveCopyId::default());
+    }
     Ok(())
 }
 

@@ -887,6 +887,18 @@ fn a_copy_in_a_mirror_of_an_abandoned_tier_is_outdated() {
     }
 }
 
+/// A known issue: 0.5.0 has released files without waiting for the deletion of their replaced copies.
+#[test]
+#[should_panic(expected = "left: Rebuilt")]
+fn a_replaced_copy_beside_an_unreadable_newer_one_is_outdated() {
+    let evidence = create_evidence(&create_summary(1, false), &[], true);
+    let tier_loss = TierLoss { has_unassigned_copy: true, ..TierLoss::default() };
+    let restorer =
+        Restorer(evidence, RestoredDisks { tier_loss, ..RestoredDisks::default() }, OnceLock::new());
+    MemoryView::default().apply_command(&restorer, &[]).unwrap();
+    assert_eq!(restorer.2.into_inner().unwrap(), FileOutcome::Outdated);
+}
+
 #[test]
 fn a_file_without_data_is_unchanged_only_if_nothing_can_hide_a_later_write() {
     let lost_tier = TierLoss { last_hidden_copy: ArchiveCopyId(u64::MAX), ..TierLoss::default() };

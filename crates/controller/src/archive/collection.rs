@@ -77,7 +77,11 @@ pub async fn collect_orphan_copies(controller: Arc<Controller>) {
     let interval = controller.options.tier_search_interval;
     let mut delay = SEARCH_RETRY_DELAY;
     loop {
-        controller.runtime.sleep(delay.min(interval)).await;
+        // A mirror can have copies that were deleted since it was made, and that a metadata restore might trust.
+        _ = controller
+            .runtime
+            .run_with_timeout(delay.min(interval), controller.tier_load.change.notified())
+            .await;
         let result = log_failure("search for orphan archive copies", search_tier(&controller).await);
         delay = if result.is_some() { interval } else { SEARCH_RETRY_DELAY };
     }

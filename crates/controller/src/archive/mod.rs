@@ -50,6 +50,7 @@ pub(crate) struct TierLoad {
     call_timeout: AdaptiveTimeout,
     /// A change of the tier excludes the commits of jobs, whose checks of a copy hold only for one location.
     change_lock: tokio::sync::RwLock<()>,
+    change: tokio::sync::Notify,
 }
 
 /// Returns the condition that only the success of a call of the same kind ends, and the name of that kind.

@@ -120,6 +120,9 @@ impl Controller {
         let create_command = if abandons_copies { Command::AbandonCopies } else { Command::SetTier };
         self.propose_command(&create_command(Box::new(command))).await?;
         *self.tier.lock() = Some(record);
+        if has_copies {
+            self.tier_load.change.notify_one();
+        }
         Ok(())
     }
 

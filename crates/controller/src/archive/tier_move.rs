@@ -61,7 +61,14 @@ impl Controller {
         let find_incomplete = |tier: &TierConfiguration, copies| {
             self.probe_server(server, &new.location, FindIncompleteCopies { tier: tier.clone(), copies })
         };
-        let missing = find_incomplete(new, copies).await?;
+        let missing = find_incomplete(new, copies).await.map_err(|error| match error {
+            MetadataError::InvalidRequest(reason) if !self.get_cluster_version().is_current() => {
+                MetadataError::InvalidRequest(format!(
+                    "{reason}; a move of the tier needs this release on every storage server"
+                ))
+            }
+            error => error,
+        })?;
         if missing.is_empty() {
             return Ok(None);
         }

@@ -120,14 +120,20 @@ impl Controller {
         Ok(())
     }
 
+    fn has_domain(&self, domain: &str) -> bool {
+        let cluster = self.cluster.read();
+        let mut records = cluster.servers.values().map(|server| &server.record);
+        records.any(|record| record.state != ServerState::Removed && record.failure_domain == domain)
+    }
+
     /// Refuses a new spelling of a failure domain, because one rack could then get two copies of an object.
     fn check_domain_spelling(&self, request: &RegisterServer) -> Result<(), MetadataError> {
+        if self.has_domain(&request.failure_domain) {
+            return Ok(());
+        }
         let (cluster, domain) = (self.cluster.read(), &request.failure_domain);
         let records = cluster.servers.values().map(|server| &server.record);
         let mut records = records.filter(|record| record.state != ServerState::Removed);
-        if records.clone().any(|record| record.failure_domain == *domain) {
-            return Ok(());
-        }
         let lowercase_domain = domain.to_lowercase();
         let other = records.find(|record| {
             record.name != request.name && record.failure_domain.to_lowercase() == lowercase_domain
@@ -146,6 +152,8 @@ impl Controller {
         self.check_disk_evidence(&request).await?;
         let JoinCluster { server: request, disks, final_counters, has_pending_targets } = request;
         self.refuse_clone(&request).await?;
+        let is_known_domain = self.has_domain(&request.failure_domain);
+        let _guard = if is_known_domain { None } else { Some(self.new_domain_lock.lock().await) };
         self.check_domain_spelling(&request)?;
         let list_targets = || request.disks.iter().map(|(identity, _)| self.find_disk(identity));
         let observed_counters =

@@ -255,6 +255,10 @@ impl DirectoryUpdate<'_> {
             inode.save_inode(self.transaction);
             return Ok(true);
         }
+        if self.is_current {
+            // A comparison with the source takes an earlier one for an earlier state.
+            inode.change_time = self.now;
+        }
         let (file, is_regular) = (inode.file, inode.is_regular());
         copy_attributes(self.transaction, Inode { access_time: *access_time, ..inode }, source, self.now)?;
         if is_regular {

@@ -4,6 +4,7 @@ use anyhow::{Context, Result, bail};
 use stripefs_archive::{Archive, BackupDirectory, open_tier};
 use stripefs_metadata::restore::Restore;
 use stripefs_protocol::archive::{TierConfiguration, TierIdentity, TierLocation};
+use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
 use stripefs_runtime::Runtime;
 use stripefs_terminal::output::print_diagnostic;
 use tokio::task::block_in_place;
@@ -79,6 +80,27 @@ async fn discover_tier(location: &TierLocation, cluster_id: &str) -> Result<Tier
     Ok(TierConfiguration { revision: 1, archive, location: location.clone() })
 }
 
+fn get_bucket(location: &TierLocation) -> Option<(&str, &str)> {
+    match location {
+        TierLocation::Directory { .. } => None,
+        TierLocation::S3 { bucket, prefix, .. } | TierLocation::S3WithKeyFile { bucket, prefix, .. } => {
+            Some((bucket, prefix))
+        }
+    }
+}
+
+/// Returns false if `given` may be this machine's path or endpoint for `tier`.
+async fn has_moved(runtime: &Runtime, tier: &TierConfiguration, given: &TierLocation) -> bool {
+    let Some(bucket) = get_bucket(given) else { return false };
+    if get_bucket(&tier.location) != Some(bucket) {
+        return true;
+    }
+    let Ok(archive) = open_tier(&tier.location).map(|store| Archive::new(store, tier.archive)) else {
+        return false;
+    };
+    runtime.run_with_timeout(UNREACHABLE_TIMEOUT, archive.is_absent()).await.unwrap_or(false)
+}
+
 /// Configures the tier of `restore`, and lists its copies. The backup's source is never listed in place of the tier,
 /// because a mirror has the same marker and lacks the latest copies.
 pub(super) async fn restore_tier(
@@ -104,14 +126,16 @@ pub(super) async fn restore_tier(
         print_diagnostic("the restored cluster has no archive tier");
         return Ok(restore);
     };
-    // Only a directory can be another path to the same tier.
-    match &options.tier {
-        Some(given) if given.compute_checksum() == tier.location.compute_checksum() => {}
-        Some(given @ TierLocation::Directory { .. }) => print_diagnostic(format_args!(
-            "if the tier has moved to {given}, run `stripefs tier configure` once the cluster is up"
-        )),
-        Some(given) => (tier.revision, tier.location) = (tier.revision + 1, given.clone()),
-        None => {}
+    if let Some(given) = &options.tier
+        && given.compute_checksum() != tier.location.compute_checksum()
+    {
+        if has_moved(runtime, &tier, given).await {
+            (tier.revision, tier.location) = (tier.revision + 1, given.clone());
+        } else {
+            print_diagnostic(format_args!(
+                "if the tier has moved to {given}, run `stripefs tier configure` once the cluster is up"
+            ));
+        }
     }
     print_diagnostic(format_args!("the restored cluster's archive tier is {}", tier.location));
     block_in_place(|| restore.set_tier(tier.clone()))?;

@@ -260,10 +260,13 @@ fn revocation_reads_a_host_list_and_reports_a_similar_name_that_keeps_its_access
     let message = machines.run_failing_command("credential revoke Compute.example.org");
     assert_contains(&message, r#"keep their access: ["compute"]"#);
     let output =
-        machines.build_command("credential revoke").args(["a b", "\u{feff}c\r", "compute\r"]).output();
+        machines.build_command("credential revoke").args(["a\nb", "\u{feff}c\r", "compute\r"]).output();
+    let ambiguous = machines.build_command("credential revoke").arg("ops team").output();
+    assert_contains(&crate::fixture::expect_failure(ambiguous.unwrap()), "--name");
     let expected_lines =
         ["Compute.example.org", "a", "b", "c", "compute"].map(|name| format!("revoked: {name}\n"));
     assert_eq!(crate::fixture::expect_success(output.unwrap()), expected_lines.concat());
+    assert_contains(&machines.run_command("credential revoke --name ops#1"), "revoked: ops#1\n");
     assert_eq!(fs::read(machines.get_path("mnt/file")).unwrap_err().raw_os_error(), Some(libc::EACCES));
 }
 

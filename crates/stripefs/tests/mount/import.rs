@@ -142,6 +142,20 @@ fn a_repetition_confirms_only_a_destination_that_has_the_source() {
     assert_eq!(fs::read_to_string(destination.join("directory/changed")).unwrap(), "new");
 }
 
+#[test]
+fn a_file_that_changed_between_two_passes_equals_its_source() {
+    let (cluster, source) = (start_cluster(1), tempfile::tempdir().unwrap());
+    let command = format!("import {} mnt/0/new", source.path().display());
+    fs::create_dir(source.path().join("directory")).unwrap();
+    fs::write(source.path().join("directory/file"), "old").unwrap();
+    cluster.run_command(&format!("{command} --prepare"));
+    fs::write(source.path().join("directory/file"), "longer").unwrap();
+    fs::write(source.path().join("directory/later"), "new").unwrap();
+    for _ in 0..2 {
+        assert_contains(&cluster.run_command(&command), "can be retired");
+    }
+}
+
 /// Release 0.5.0 has imported such labels.
 #[test]
 fn a_stored_security_label_is_not_listed() {

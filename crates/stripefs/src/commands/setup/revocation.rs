@@ -22,14 +22,17 @@ use stripefs_terminal::output::{escape_text, print_diagnostic, print_json, print
   stripefs credential revoke --undo c17")]
 pub struct RevokeArguments {
     /// Accept the credentials again
-    #[arg(long, requires = "names")]
+    #[arg(long, requires = "selection")]
     undo: bool,
     /// Print the revoked names as JSON
     #[arg(long)]
     json: bool,
     /// A name, or a host list such as c[10-19]
-    #[arg(value_name = "NAME")]
+    #[arg(value_name = "NAME", group = "selection")]
     names: Vec<String>,
+    /// One name as given to `credential issue --name`, which is never read as a list
+    #[arg(long = "name", value_name = "NAME", group = "selection")]
+    literal_name: Option<String>,
 }
 
 /// Refuses a name that the cluster depends on. Without a quorum, a revocation could not be undone.
@@ -51,19 +54,6 @@ async fn check_names(names: &[String], status: &ClusterStatus, credential: &Cred
         ensure!(!is_listed(&name), "{name:?} is a metadata replica; run `metadata remove {address}` first");
     }
     Ok(())
-}
-
-/// Expands the host lists among `arguments`. `credential issue --name` accepts any text, so a known name is literal.
-fn expand_arguments(arguments: &[String], known_names: &BTreeSet<String>) -> Result<Vec<String>> {
-    let mut names = Vec::new();
-    for argument in arguments {
-        names.extend(if known_names.contains(argument) {
-            vec![argument.clone()]
-        } else {
-            expand_name(argument)?
-        });
-    }
-    Ok(names)
 }
 
 /// Returns what remains of a name without its case and its domain.
@@ -90,9 +80,26 @@ async fn set_revocation(administration: &Administration, names: Vec<String>, is_
 }
 
 impl RevokeArguments {
+    /// Expands the host lists. `credential issue --name` accepts any text, so a known name is literal.
+    fn list_names(&self, known_names: &BTreeSet<String>) -> Result<Vec<String>> {
+        let mut names = Vec::from_iter(self.literal_name.clone());
+        for argument in &self.names {
+            if known_names.contains(argument) {
+                names.push(argument.clone());
+                continue;
+            }
+            ensure!(
+                argument.contains(['[', ',', '\n']) || !argument.contains([' ', '\t', '#']),
+                "{argument:?} may be one name or a list; separate hosts with commas, or pass one name with --name"
+            );
+            names.extend(expand_name(argument)?);
+        }
+        Ok(names)
+    }
+
     async fn undo_revocation(&self, administration: &Administration) -> Result<()> {
         let revoked = BTreeSet::from_iter(administration.call(ListRevokedNames).await?);
-        let names = expand_arguments(&self.names, &revoked)?;
+        let names = self.list_names(&revoked)?;
         let other_names = Vec::from_iter(names.iter().filter(|name| !revoked.contains(*name)));
         if !other_names.is_empty() {
             print_diagnostic(format_args!("these names were not revoked: {other_names:?}"));
@@ -104,7 +111,7 @@ impl RevokeArguments {
     async fn revoke_names(&self, administration: &Administration, credential: &Credential) -> Result<()> {
         let clients = administration.call(ListClients { sessions: None }).await?;
         let mut used_names = BTreeSet::from_iter(clients.into_iter().map(|client| client.credential_name));
-        let names = expand_arguments(&self.names, &used_names)?;
+        let names = self.list_names(&used_names)?;
         let status = administration.get_status().await?;
         check_names(&names, &status, credential).await?;
         set_revocation(administration, names.clone(), true).await?;
@@ -130,7 +137,7 @@ impl RevokeArguments {
         let administration = selector.connect_administration().await?;
         if self.undo {
             self.undo_revocation(&administration).await?;
-        } else if !self.names.is_empty() {
+        } else if !self.names.is_empty() || self.literal_name.is_some() {
             self.revoke_names(&administration, &selector.load_configuration()?.load_credential()?).await?;
         }
         let revoked = administration.call(ListRevokedNames).await?;

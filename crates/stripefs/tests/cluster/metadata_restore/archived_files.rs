@@ -342,7 +342,19 @@ fn a_restored_cluster_gets_the_named_bucket_and_keeps_the_key_path_of_its_server
     cluster.run_command("metadata backup backups");
     copy_tree(&servers[0].get_bucket_directory(), &servers[1].get_bucket_directory());
     let report = cluster.restore_metadata(&format!("backups --tier {}", format_flags(1)), 0..2, 0);
-    servers[0].set_session_token("later token");
+    let get_location = || cluster.query_json("status")["tier"]["location"].as_str().unwrap().to_owned();
+    assert_contains(&format_flags(0), get_location().rsplit(' ').next().unwrap());
+    model.verify_files(cluster, &report);
+
+    cluster.release_files("mnt/0/file");
+    cluster.run_command("metadata backup backups");
+    cluster.prepare_restore([]);
+    let [old_prefix, new_prefix] =
+        servers.each_ref().map(|server| server.get_bucket_directory().join("some"));
+    fs::remove_dir_all(&new_prefix).unwrap();
+    fs::rename(old_prefix, new_prefix).unwrap();
+    let report = cluster.restore_metadata(&format!("backups --tier {}", format_flags(1)), 0..2, 0);
+    assert_contains(&format_flags(1), get_location().rsplit(' ').next().unwrap());
     model.verify_files(cluster, &report);
 }
 

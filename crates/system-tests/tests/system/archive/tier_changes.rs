@@ -113,3 +113,23 @@ async fn a_release_waits_for_the_deletion_of_the_replaced_copy() {
     fixture.cluster.tier.set_undeletable(false);
     fixture.wait_for_migration(release).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_moved_tier_gets_the_updates_and_deletions_that_its_mirror_has_missed() {
+    let (fixture, new_tier) = Fixture::start_with_two_tiers().await;
+    fixture.run_action(ArchiveAction::Archive).await.unwrap();
+    let replaced_objects = fixture.cluster.tier.with_objects(|objects| objects.clone());
+    fixture.file.write_at(0, create_data(2, SIZE)).await.unwrap();
+    fixture.archive_and_release().await;
+    // The first search for orphans is over, and the next is due in a day.
+    sleep_seconds(60).await;
+    fixture.copy_objects(&new_tier);
+    new_tier.with_objects(|objects| objects.extend(replaced_objects));
+    fixture.file.set_size(1234).await.unwrap();
+    sleep_seconds(10).await;
+    fixture.configure_new_tier(false).await.unwrap();
+    sleep_seconds(60).await;
+    let objects = new_tier.with_objects(std::mem::take);
+    assert_eq!(objects.keys().filter(|key| key.ends_with("/manifest")).count(), 1);
+    assert!(objects.values().any(|data| String::from_utf8_lossy(data).contains("\"valid_length\":1234")));
+}
