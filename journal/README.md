@@ -118,6 +118,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Formats that later releases can read](formats.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [Opening format version 6](format-version-6.md)
 - [Observability](observability.md)
 
 ## Testing

@@ -242,7 +242,7 @@ pub struct ProbeReplacementTier {
     pub abandoned: AbandonedCopies,
 }
 
-/// Returns those of `copies` whose manifest or chunks `tier` lacks or cannot read. It need not be the configured tier.
+/// Returns those of `copies` whose manifest or chunks are missing or corrupt in `tier`, which need not be the configured one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindIncompleteCopies {
     pub tier: TierConfiguration,

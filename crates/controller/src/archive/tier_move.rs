@@ -58,8 +58,9 @@ impl Controller {
         new: &TierConfiguration,
         copies: Vec<ArchiveCopyId>,
     ) -> Result<Option<ArchiveCopyId>, MetadataError> {
-        let find_incomplete = |tier: &TierConfiguration, copies| {
-            self.probe_server(server, &new.location, FindIncompleteCopies { tier: tier.clone(), copies })
+        let find_incomplete = async |tier: &TierConfiguration, copies| {
+            let location = tier.location.to_string();
+            self.probe_server(server, &location, FindIncompleteCopies { tier: tier.clone(), copies }).await
         };
         let missing = find_incomplete(new, copies).await.map_err(|error| match error {
             MetadataError::InvalidRequest(reason) if !self.get_cluster_version().is_current() => {
@@ -72,8 +73,14 @@ impl Controller {
         if missing.is_empty() {
             return Ok(None);
         }
-        // A copy that is readable in neither location must not keep the others from being read.
-        let Ok(missing_in_both) = find_incomplete(old, missing.clone()).await else { return Ok(None) };
+        // A copy that both locations lack must not keep the others from being read.
+        let missing_in_both = find_incomplete(old, missing.clone()).await.map_err(|error| {
+            MetadataError::InvalidRequest(format!(
+                "{} lacks copy {}, and {error}; repeat this command once that location answers, or pass \
+                 --abandon-copies if it is lost",
+                new.location, missing[0]
+            ))
+        })?;
         Ok(missing.into_iter().find(|copy| !missing_in_both.contains(copy)))
     }
 }

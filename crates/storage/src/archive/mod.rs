@@ -8,12 +8,12 @@ use std::any::TypeId;
 use std::sync::Arc;
 
 pub(crate) use cache::ArchiveCache;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use stripefs_archive::{COPIES_PER_GROUP, Manifest};
 use stripefs_layout::{ArchiveCopyId, MAX_FILE_SIZE, MAX_STRIPE_SIZE};
 use stripefs_protocol::archive::{
     AccessTier, ArchiveError, ChunkRun, FindIncompleteCopies, ListChunks, ListCopies, MapCopy,
-    ProbeReplacementTier, ProbeTier, ReadCopy, TierAction, UploadChunk, UploadOutcome,
+    ProbeReplacementTier, ProbeTier, ReadCopy, TierAction, TierLocation, UploadChunk, UploadOutcome,
 };
 use stripefs_protocol::backup::{AccessBackups, BackupId, FindNewestBackup};
 use stripefs_protocol::storage::{MapResponse, StorageError};
@@ -82,12 +82,20 @@ pub(crate) async fn find_incomplete_copies(
     node: Arc<Node>,
     call: FindIncompleteCopies,
 ) -> Result<Vec<ArchiveCopyId>, StorageError> {
-    let archive = &node.open_archive(call.tier).await?;
+    let is_directory = matches!(call.tier.location, TierLocation::Directory { .. });
+    let archive = &match node.open_archive(call.tier).await {
+        // It was renamed or removed.
+        Err(_) if is_directory => return Ok(call.copies),
+        result => result?,
+    };
     let checks = stream::iter(call.copies).map(|copy| async move {
-        let result = archive.check_copy(copy).await;
-        (!matches!(result, Ok(()) | Err(ArchiveError::ColdStorage { .. }))).then_some(copy)
+        match archive.check_copy(copy).await {
+            Ok(()) | Err(ArchiveError::ColdStorage { .. }) => Ok(None),
+            Err(error @ ArchiveError::Unavailable(_)) if !archive.is_absent().await => Err(error),
+            Err(_) => Ok(Some(copy)),
+        }
     });
-    let results: Vec<_> = checks.buffered(FindIncompleteCopies::MAX_COPY_COUNT).collect().await;
+    let results: Vec<_> = checks.buffered(FindIncompleteCopies::MAX_COPY_COUNT).try_collect().await?;
     Ok(results.into_iter().flatten().collect())
 }
 

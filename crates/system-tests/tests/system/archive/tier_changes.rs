@@ -72,6 +72,9 @@ async fn a_mirror_that_lacks_a_later_copy_is_refused() {
     fixture.archive_and_release().await;
     let error = fixture.configure_new_tier(false).await.unwrap_err();
     assert!(error.to_string().contains("/new lacks copy"), "{error}");
+    fixture.cluster.tier.set_faults(TierFaults { error_percent: 100, ..TierFaults::default() });
+    let error = fixture.configure_new_tier(false).await.unwrap_err();
+    assert!(error.to_string().contains("--abandon-copies if it is lost"), "{error}");
     fixture.copy_objects(&new_tier);
     fixture.configure_new_tier(false).await.unwrap();
     fixture.cluster.tier.with_objects(|objects| objects.clear());
