@@ -1,7 +1,7 @@
-"""`undelete` cannot tell a journal's removal from that of its tree if one process does both, without the directory open.
+"""`undelete` cannot tell a journal's removal from that of its tree if one process does both while the directory is open.
 
-Steps: a process removes a journal, as a commit does. It then removes the database and the directory by their paths. Undelete the directory.
-Expected: only the database returns. --control removes the tree with the directory open, as `rm -r` does.
+Steps: with the directory open, a process removes a journal, as a commit does, and then the tree. Undelete the directory.
+Expected: only the database returns. With --control the directory is open only for the tree's removal.
 """
 
 import os
@@ -17,12 +17,10 @@ def check_undelete(cluster):
     os.mkdir(directory)
     for name in ("database", "database-journal"):
         write_file(f"{directory}/{name}", name.encode())
+    if not IS_CONTROL:
+        os.open(directory, os.O_RDONLY)
     os.unlink(f"{directory}/database-journal")
-    if IS_CONTROL:
-        shutil.rmtree(directory)
-    else:
-        os.unlink(f"{directory}/database")
-        os.rmdir(directory)
+    shutil.rmtree(directory)
     cluster.run_checked("undelete", directory)
     names = sorted(os.listdir(directory))
     return names == ["database"], f"expected: ['database']; actual: {names}"
