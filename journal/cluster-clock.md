@@ -72,7 +72,7 @@ its renewal arrived or the leader had reset the file. Two tests reproduced that,
 
 Without the writer's wait, `a_mount_that_learns_late_of_a_step_back_sees_a_write` and `a_mount_that_misses_a_step_back_sees_a_write` fail. Without the expiry, the second does.
 `a_mount_that_misses_a_step_back_sees_a_new_writers_write` still failed: an open of an unsealed file grants writes at once, and did not wait for the announcement. It now does.
-The estimate's age counts from the reply's arrival, since the leader holds a renewal for 1 s. So the order is exact only for replies that take under 0.5 s.
+The estimate's age at first counted only from the reply's arrival, which [a delayed reply defeated](bugs/delayed_renewal_hides_write_after_step_back.md).
 
 ## Cost
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_layout::{BootTime, Timestamp};
-use stripefs_protocol::timing::{CLOCK_ESTIMATE_LIFETIME, CLOCK_STEP_DURATION, SILENCE_TIMEOUT};
+use stripefs_protocol::timing::{
+    CLOCK_ESTIMATE_LIFETIME, CLOCK_REQUEST_LIFETIME, CLOCK_STEP_DURATION, SILENCE_TIMEOUT,
+};
 use stripefs_runtime::Runtime;
 use tokio::sync::SetOnce;
 
@@ -30,6 +32,8 @@ impl Sample {
 struct Estimate {
     /// Each gives a later time than its successors.
     samples: VecDeque<Sample>,
+    /// After this time, the clock may have stepped back and another client may have written.
+    expiry: BootTime,
     last_write_time: Timestamp,
     /// Until then, another client may rely on an estimate from before the last step back.
     step_end: BootTime,
@@ -66,7 +70,8 @@ impl WriteClock {
 
     /// The leader has read `time` between the local `send_time` and `receive_time`.
     pub(crate) fn record_sample(&self, time: Timestamp, send_time: BootTime, receive_time: BootTime) {
-        let Estimate { samples, step_end, .. } = &mut *self.estimate.lock();
+        let Estimate { samples, expiry, step_end, .. } = &mut *self.estimate.lock();
+        *expiry = (send_time + CLOCK_REQUEST_LIFETIME).min(receive_time + CLOCK_ESTIMATE_LIFETIME);
         let max_time = time + (receive_time - send_time);
         if samples.front().is_some_and(|sample| sample.extrapolate_time(receive_time).is_in_future(max_time))
         {
@@ -87,8 +92,7 @@ impl WriteClock {
     /// Returns whether `time` is in the future, or the estimate is too old to exclude a step back.
     pub(crate) fn may_be_in_future(&self, runtime: &Runtime, time: Timestamp) -> bool {
         let (estimate, now) = (self.estimate.lock(), runtime.get_boot_time());
-        estimate.samples.back().is_none_or(|sample| now - sample.receive_time > CLOCK_ESTIMATE_LIFETIME)
-            || time.is_in_future(estimate.get_time(runtime))
+        now >= estimate.expiry || time.is_in_future(estimate.get_time(runtime))
     }
 
     /// Returns the time for a write. It increases strictly, unless the cluster clock has stepped back. Without a

@@ -76,10 +76,13 @@ pub fn shorten_by_rate_error(duration: Duration) -> Duration {
 
 /// Two estimates of the cluster clock that differ by more than this show a step.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_millis(20);
-/// A client relies on its estimate of the cluster clock for this long after a renewal.
+/// A client relies on its estimate of the cluster clock for this long after a renewal's reply. The previous release's
+/// writers wait only 2 s after a step.
 pub const CLOCK_ESTIMATE_LIFETIME: Duration = Duration::from_millis(1500);
+/// The same from the renewal's request, because the reply may have been delayed since before a step.
+pub const CLOCK_REQUEST_LIFETIME: Duration = Duration::from_millis(2300);
 /// This long after a step of the cluster clock, no client relies on an estimate from before it.
-pub const CLOCK_STEP_DURATION: Duration = Duration::from_secs(2);
+pub const CLOCK_STEP_DURATION: Duration = Duration::from_millis(2500);
 
 /// Fails the build unless the sum of `parts` is below `limit`, also if the two are measured on different clocks.
 const fn assert_fits(parts: &[Duration], limit: Duration) {
@@ -100,7 +103,8 @@ const _: () = {
     assert_fits(&[SESSION_POLL_INTERVAL], POLL_QUIET_DURATION);
     // An estimate of the cluster clock outlasts an idle renewal, and ends before the wait that follows a step.
     assert_fits(&[SESSION_POLL_INTERVAL, RENEWAL_SLACK], CLOCK_ESTIMATE_LIFETIME);
-    assert_fits(&[CLOCK_ESTIMATE_LIFETIME, RENEWAL_SLACK], CLOCK_STEP_DURATION);
+    assert_fits(&[SESSION_POLL_INTERVAL, SESSION_POLL_INTERVAL], CLOCK_REQUEST_LIFETIME);
+    assert_fits(&[CLOCK_REQUEST_LIFETIME], CLOCK_STEP_DURATION);
 
     // What a call waits for after a single failure. The first is a machine with the leader and a storage server.
     assert_fits(&[SILENCE_TIMEOUT, MAX_ELECTION_TIMEOUT, MAX_ELECTION_TIMEOUT, SILENCE_TIMEOUT], STALL_LIMIT);

@@ -209,7 +209,10 @@ async fn a_new_clients_write_just_after_a_large_step_replaces_the_times() {
 }
 
 /// Asserts that a mount whose renewals get `renewal_fault` sees another client's write just after a step back.
-async fn write_before_reader_knows_of_step(renewal_fault: fn() -> Fault, is_reopened: bool) {
+async fn write_before_reader_knows_of_step(
+    renewal_fault: impl Fn() -> Fault + Copy + Send + Sync + 'static,
+    is_reopened: bool,
+) {
     // This varies the interval between the step and the reader's last renewal.
     for delay_milliseconds in [0, 250, 500, 750] {
         let cluster = Cluster::start().await;
@@ -257,6 +260,13 @@ async fn write_before_reader_knows_of_step(renewal_fault: fn() -> Fault, is_reop
 #[tokio::test(start_paused = true)]
 async fn a_mount_that_learns_late_of_a_step_back_sees_a_write() {
     write_before_reader_knows_of_step(|| Fault::DelayReply(Duration::from_millis(400)), false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mount_whose_renewals_return_late_sees_a_write_after_a_step_back() {
+    for delay in [700, 1000, 1300, 1600, 2000].map(Duration::from_millis) {
+        write_before_reader_knows_of_step(move || Fault::DelayReply(delay), false).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
