@@ -49,6 +49,7 @@ pub enum RecordKind {
     DeferredRefusal = 23,
     UnappliedReply = 24,
     ExposedBytes = 25,
+    ThreadLookups = 30,
 }
 
 /// A value that a [`Record`] can hold. Its encoding has at most [`MAX_RECORD_SIZE`] bytes.

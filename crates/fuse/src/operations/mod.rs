@@ -73,6 +73,7 @@ impl FileSystem {
         accounting: Arc<Accounting>,
         options: &MountOptions,
     ) -> Self {
+        let recent_lookups = Mutex::new(recent_lookups::RecentLookups::new(context.store.clone()));
         Self {
             client: context.client.clone(),
             cluster_id,
@@ -86,7 +87,7 @@ impl FileSystem {
             files: HandleTable::default(),
             directories: HandleTable::default(),
             directory_entries: Mutex::default(),
-            recent_lookups: Mutex::default(),
+            recent_lookups,
             deferred_refusals: Mutex::default(),
             open_directories: Mutex::default(),
             kernel_permissions: Default::default(),

@@ -4,12 +4,14 @@
 //! they have looked up as deleted.
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use stripefs_client::{FileId, FileKind};
+use stripefs_handover::{Persistent, Record, RecordKind, Store, StoreError};
 
 /// A thread's record outlasts the lookups of at least this many other threads.
 const GENERATION_THREAD_COUNT: usize = 8192;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Lookup {
     pub(super) parent: FileId,
     pub(super) name: Box<[u8]>,
@@ -28,7 +30,10 @@ impl Lookup {
     }
 }
 
-struct ThreadLookups {
+/// It is persistent because the next worker may get the rest of the thread's call.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ThreadLookups {
+    thread_id: u32,
     latest: Lookup,
     /// Is set if `latest` is the target of a `rename`.
     source: Option<Lookup>,
@@ -36,21 +41,39 @@ struct ThreadLookups {
     has_later_permission_check: bool,
 }
 
+impl Persistent for ThreadLookups {
+    const KIND: RecordKind = RecordKind::ThreadLookups;
+}
+
 /// Omits the thread ID 0, which all callers outside the mount's PID namespace share.
-#[derive(Default)]
 pub(super) struct RecentLookups {
+    store: Store,
     /// By thread ID, the newer generation first. The mount does not learn of a thread's exit.
-    generations: [FxHashMap<u32, ThreadLookups>; 2],
+    generations: [FxHashMap<u32, (Record<ThreadLookups>, ThreadLookups)>; 2],
 }
 
 impl RecentLookups {
-    fn find_thread(&mut self, thread_id: u32) -> Option<&mut ThreadLookups> {
-        self.generations.iter_mut().find_map(|threads| threads.get_mut(&thread_id))
+    pub(super) fn new(store: Store) -> Self {
+        Self { store, generations: Default::default() }
+    }
+
+    /// Takes over the previous worker's records, as the older generation.
+    pub(super) fn restore_records(&mut self) -> Result<(), StoreError> {
+        let records = self.store.take_records::<ThreadLookups>()?.into_iter();
+        self.generations[1].extend(records.map(|(record, thread)| (thread.thread_id, (record, thread))));
+        Ok(())
+    }
+
+    fn find_thread(&self, thread_id: u32) -> Option<&ThreadLookups> {
+        self.generations.iter().find_map(|threads| threads.get(&thread_id)).map(|(_, thread)| thread)
     }
 
     pub(super) fn record_attribute_request(&mut self, thread_id: u32) {
-        if let Some(thread) = self.find_thread(thread_id) {
-            thread.has_later_permission_check = true;
+        if let Some((record, thread)) =
+            self.generations.iter_mut().find_map(|threads| threads.get_mut(&thread_id))
+            && !std::mem::replace(&mut thread.has_later_permission_check, true)
+        {
+            record.update(thread);
         }
     }
 
@@ -59,7 +82,8 @@ impl RecentLookups {
         if thread_id == 0 {
             return None;
         }
-        let previous = self.generations.iter_mut().find_map(|threads| threads.remove(&thread_id));
+        let (record, previous) =
+            self.generations.iter_mut().find_map(|threads| threads.remove(&thread_id)).unzip();
         let source = previous.filter(|thread| !thread.has_later_permission_check).and_then(|thread| {
             // The kernel repeats a lookup that contradicts its cached entry.
             if thread.latest.has_name(latest.parent, &latest.name) {
@@ -72,19 +96,26 @@ impl RecentLookups {
         if self.generations[0].len() >= GENERATION_THREAD_COUNT {
             self.generations[1] = std::mem::take(&mut self.generations[0]);
         }
-        self.generations[0]
-            .insert(thread_id, ThreadLookups { latest, source, has_later_permission_check: false });
+        let thread = ThreadLookups { thread_id, latest, source, has_later_permission_check: false };
+        let record = match record {
+            Some(mut record) => {
+                record.update(&thread);
+                record
+            }
+            None => self.store.insert(&thread),
+        };
+        self.generations[0].insert(thread_id, (record, thread));
         alias
     }
 
     /// Returns the directory to which the thread's latest lookup has resolved `name`.
-    pub(super) fn find_directory(&mut self, thread_id: u32, parent: FileId, name: &[u8]) -> Option<FileId> {
+    pub(super) fn find_directory(&self, thread_id: u32, parent: FileId, name: &[u8]) -> Option<FileId> {
         self.find_thread(thread_id)?.latest.find_directory(parent, name)
     }
 
     /// The same for the source of the thread's `rename`.
     pub(super) fn find_source_directory(
-        &mut self,
+        &self,
         thread_id: u32,
         parent: FileId,
         name: &[u8],
@@ -95,7 +126,36 @@ impl RecentLookups {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsFd;
+
+    use stripefs_handover::SharedMemory;
+
     use super::*;
+
+    fn start_worker(memory: SharedMemory) -> RecentLookups {
+        let mut lookups = RecentLookups::new(Store::recover(memory).unwrap());
+        lookups.restore_records().unwrap();
+        lookups.store.finish_recovery();
+        lookups
+    }
+
+    #[test]
+    fn next_worker_recognizes_the_target_of_a_rename() {
+        let (memory, source, target) =
+            (SharedMemory::create().unwrap(), build_lookup(b"old"), build_lookup(b"new"));
+        let open_memory = || SharedMemory::open(memory.as_fd().try_clone_to_owned().unwrap()).unwrap();
+        let mut lookups = start_worker(open_memory());
+        for thread_id in [1, 2] {
+            lookups.record_lookup(thread_id, source.clone());
+        }
+        lookups.record_attribute_request(2);
+        std::mem::forget(lookups);
+        let mut lookups = start_worker(open_memory());
+        assert_eq!(
+            [1, 2].map(|thread_id| lookups.record_lookup(thread_id, target.clone())),
+            [Some(source), None]
+        );
+    }
 
     fn build_lookup(name: &[u8]) -> Lookup {
         Lookup { parent: FileId::ROOT, name: name.into(), result: Some((FileId(7), FileKind::Directory)) }
@@ -104,7 +164,7 @@ mod tests {
     #[test]
     fn only_lookups_of_one_thread_without_a_permission_check_belong_to_a_rename() {
         let (mut lookups, source, target) =
-            (RecentLookups::default(), build_lookup(b"old"), build_lookup(b"new"));
+            (start_worker(SharedMemory::create().unwrap()), build_lookup(b"old"), build_lookup(b"new"));
         assert_eq!(lookups.record_lookup(1, source.clone()), None);
         assert_eq!(lookups.record_lookup(2, target.clone()), None);
         for _ in 0..2 {

@@ -67,6 +67,7 @@ impl FileSystem {
         for (record, value) in directory_records {
             self.insert_directory(record, value);
         }
+        self.recent_lookups.lock().restore_records()?;
         self.restore_deferred_refusals()
     }
 }
@@ -92,6 +93,7 @@ mod tests {
             .add_root::<super::super::refused_lookups::DeferredRefusal>("DeferredRefusal")
             .add_root::<ReplyRecord>("UnappliedReply")
             .add_root::<ExposedBytes>("ExposedBytes")
+            .add_root::<super::super::recent_lookups::ThreadLookups>("ThreadLookups")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/handover.schema"));
     }
 }

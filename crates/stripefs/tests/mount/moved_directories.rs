@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
+use crate::reply_trap::{RENAME_OPCODE, RMDIR_OPCODE, kill_worker_before_request};
 use crate::support::{SharedDirectory, pause_storage_servers, run_in_parallel, wait_until};
 use crate::threads::{WaitReason, get_wait_reason, run_as_user, spawn_blocked_thread};
 use crate::workers::{REPLACE, inject_fault, run_with_cluster, run_with_mounts};
@@ -127,6 +128,30 @@ fn removal_beside_a_remote_exchange_keeps_the_other_directory_usable() {
         });
         assert!(get_path(0, "other").join("entry").is_dir(), "index={index}");
     }
+}
+
+#[test]
+fn removal_by_a_new_worker_after_a_remote_exchange_keeps_the_other_directory_usable() {
+    run_with_cluster("defaults", |cluster| {
+        for opcode in [RMDIR_OPCODE, RENAME_OPCODE] {
+            let get_path = |mount_index, name| cluster.get_path(mount_index, format!("{name}-{opcode}"));
+            for name in ["spool", "other", "source"] {
+                fs::create_dir(get_path(0, name)).unwrap();
+            }
+            fs::create_dir(get_path(0, "spool").join("entry")).unwrap();
+            let _cached_inode = fs::File::open(get_path(0, "spool")).unwrap();
+            let exchange = || {
+                renameat_with(CWD, get_path(1, "spool"), CWD, get_path(1, "other"), RenameFlags::EXCHANGE)
+                    .unwrap()
+            };
+            let remove = || match opcode {
+                RMDIR_OPCODE => fs::remove_dir(get_path(0, "spool")),
+                _ => fs::rename(get_path(0, "source"), get_path(0, "spool")),
+            };
+            kill_worker_before_request(cluster, opcode, exchange, remove).unwrap();
+            assert!(get_path(0, "other").join("entry").is_dir(), "opcode={opcode}");
+        }
+    });
 }
 
 #[test]

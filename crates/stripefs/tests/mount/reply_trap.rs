@@ -1,4 +1,4 @@
-//! Kills a mount's worker between a request's last effect and its reply, or stops a thread that has read a release.
+//! Kills a mount's worker between a request's last effect and its reply, or stops a thread that has read a request.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -14,8 +14,11 @@ use crate::workers::MOUNT;
 const REPLY_HEADER_SIZE: u32 = 16;
 const PTRACE_GET_SYSCALL_INFO: libc::c_long = 0x420e;
 const PTRACE_SYSCALL_INFO_ENTRY: u64 = 1;
+pub const RMDIR_OPCODE: u64 = 11;
+pub const RENAME_OPCODE: u64 = 12;
 const RELEASE_OPCODE: u64 = 18;
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
+const KILL_TIMEOUT: Duration = Duration::from_secs(120);
 
 fn call_ptrace(request: libc::c_long, thread_id: i32, address: usize, data: usize) {
     // SAFETY: the only request that writes to this process gets a buffer and its size.
@@ -97,9 +100,10 @@ pub fn kill_worker_before_reply<T>(cluster: &TestCluster, errno: i32, call: impl
     result
 }
 
-/// Calls `notify` once it has attached, and again once a thread has read a release. That thread stays stopped until the
-/// calling thread's exit detaches it.
-fn stop_release_thread(process_id: i32, notify: impl Fn()) {
+/// Calls `notify` once it has attached, and again once a thread has read a request with `opcode`. That thread stays stopped until
+/// `duration` has passed and the calling thread's exit detaches it, or until the worker ends. Returns whether
+/// the worker still runs.
+fn stop_request_thread(process_id: i32, opcode: u64, duration: Duration, notify: impl Fn()) -> bool {
     let (memory, mut read_buffers) = (attach_process(process_id), HashMap::new());
     notify();
     let (mut status, mut deadline) = (0, None);
@@ -107,7 +111,9 @@ fn stop_release_thread(process_id: i32, notify: impl Fn()) {
         // SAFETY: `status` is valid.
         let thread_id =
             unsafe { libc::waitpid(-1, &mut status, libc::__WALL | libc::__WNOTHREAD | libc::WNOHANG) };
-        assert!(thread_id >= 0, "the worker has exited");
+        if thread_id < 0 {
+            return false;
+        }
         if thread_id == 0 {
             thread::sleep(Duration::from_micros(100));
             continue;
@@ -117,26 +123,53 @@ fn stop_release_thread(process_id: i32, notify: impl Fn()) {
             read_buffers.insert(thread_id, info[5]);
         } else if let Some(address) = read_buffers.remove(&thread_id)
             // `fuse_in_header` begins with the length, which the call has returned, and the opcode.
-            && read_word(&memory, address) == Some(info[3] | RELEASE_OPCODE << 32)
+            && read_word(&memory, address) == Some(info[3] | opcode << 32)
             && deadline.is_none()
         {
-            deadline = Some(Instant::now() + RELEASE_DELAY);
+            deadline = Some(Instant::now() + duration);
             notify();
             continue;
         }
         resume_thread(thread_id, status);
     }
+    true
 }
 
 /// Closes `file` of the first mount, and runs `call` while the thread that has read the release is stopped.
 pub fn run_during_release<T>(cluster: &TestCluster, file: File, call: impl FnOnce() -> T) -> T {
     let process_id = cluster.get_worker_id(MOUNT).unwrap();
     let (sender, receiver) = mpsc::channel();
-    let tracer = thread::spawn(move || stop_release_thread(process_id, || sender.send(()).unwrap()));
+    let tracer = thread::spawn(move || {
+        stop_request_thread(process_id, RELEASE_OPCODE, RELEASE_DELAY, || sender.send(()).unwrap())
+    });
     receiver.recv().unwrap();
     drop(file);
     receiver.recv().unwrap();
     let result = call();
-    tracer.join().unwrap();
+    assert!(tracer.join().unwrap(), "the worker has exited");
     result
+}
+
+/// Runs `call`. Once the first mount's worker has read its request with `opcode`, runs `action` and kills that worker.
+pub fn kill_worker_before_request<T: Send>(
+    cluster: &TestCluster,
+    opcode: u64,
+    action: impl FnOnce(),
+    call: impl FnOnce() -> T + Send,
+) -> T {
+    let process_id = cluster.get_worker_id(MOUNT).unwrap();
+    let (sender, receiver) = mpsc::channel();
+    let tracer = thread::spawn(move || {
+        stop_request_thread(process_id, opcode, KILL_TIMEOUT, || sender.send(()).unwrap())
+    });
+    receiver.recv().unwrap();
+    thread::scope(|scope| {
+        let caller = scope.spawn(call);
+        receiver.recv().unwrap();
+        action();
+        // SAFETY: the call has no preconditions.
+        unsafe { libc::kill(process_id, libc::SIGKILL) };
+        assert!(!tracer.join().unwrap(), "the worker still runs");
+        caller.join().unwrap()
+    })
 }
