@@ -139,7 +139,7 @@ fn crash_without_resending_leaves_no_lock_of_a_closed_file() {
                         flock(&file, FlockOperation::NonBlockingLockExclusive).is_ok()
                     });
                     // A mapping's end sends `RELEASE` without a `FLUSH`, and waits for no reply.
-                    let mapping = Mapping::new(&file, 1);
+                    let mapping = Mapping::hold_file(&file);
                     mappings.lock().unwrap().push(mapping);
                 }
             });

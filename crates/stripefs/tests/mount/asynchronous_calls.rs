@@ -22,6 +22,36 @@ pub fn wait_for_running_request(cluster: &TestCluster) {
     });
 }
 
+/// Closes a forked child's copy of `file`. On Linux 6.1 and 6.12, its exit would wait for other processes' writes to it.
+fn close_inherited_file(file: &File) {
+    // SAFETY: the child does not use or drop `file` afterwards.
+    assert_eq!(unsafe { libc::close(file.as_raw_fd()) }, 0);
+}
+
+/// Returns the call in which a Linux AIO request without `O_DIRECT` waits for its reply.
+fn get_aio_wait_call() -> i64 {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let version = release.split('.').map_while(|number| number.parse::<u32>().ok());
+    if version.take(2).le([6, 12]) { libc::SYS_io_submit } else { SYS_io_getevents }
+}
+
+#[test]
+fn killed_process_exits_beside_a_waiting_write_of_another_process() {
+    run_with_mounts(1, "defaults", |cluster| {
+        let file = cluster.open_file(0, "file");
+        file.write_all_at(b"old data", 0).unwrap();
+        control_lock(&file, F_OFD_SETLK, F_WRLCK, 0..0).unwrap();
+        let (copy, pause) = (file.try_clone().unwrap(), pause_storage_servers(cluster));
+        let child = ChildProcess::start(|| std::thread::sleep(std::time::Duration::MAX));
+        let writer =
+            spawn_blocked_thread(SYS_io_uring_enter, move || (write_with_ring(&copy, 1, b"new", 0), copy));
+        wait_for_running_request(cluster);
+        child.kill_and_wait();
+        drop(pause);
+        assert_eq!(writer.handle.join().unwrap().0.unwrap(), 3);
+    });
+}
+
 #[test]
 fn ring_write_takes_no_effect_after_its_process_has_exited_or_its_lock_is_released() {
     check_exit_and_unlock(1);
@@ -42,8 +72,10 @@ fn check_exit_and_unlock(offset: u64) {
         flock(&killed, FlockOperation::LockExclusive).unwrap();
         control_lock(&unlocked, F_OFD_SETLK, F_WRLCK, 0..0).unwrap();
         let pause = pause_storage_servers(cluster);
-        let child =
-            ChildProcess::start_blocked(SYS_io_uring_enter, || _ = write_with_ring(&killed, 0, b"new", 0));
+        let child = ChildProcess::start_blocked(SYS_io_uring_enter, || {
+            close_inherited_file(&unlocked);
+            _ = write_with_ring(&killed, 0, b"new", 0);
+        });
         let file = unlocked.try_clone().unwrap();
         let writer =
             spawn_blocked_thread(SYS_io_uring_enter, move || write_with_ring(&file, offset, b"new", 0));
@@ -124,8 +156,11 @@ fn process_with_an_asynchronous_request_can_be_killed_in_an_outage() {
         }
         let pause = pause_storage_servers(cluster);
         let children = [
-            ChildProcess::start_blocked(SYS_io_uring_enter, || _ = write_with_ring(&extended, 3, b"new", 0)),
-            ChildProcess::start_blocked(SYS_io_getevents, || {
+            ChildProcess::start_blocked(SYS_io_uring_enter, || {
+                close_inherited_file(&overwritten);
+                _ = write_with_ring(&extended, 3, b"new", 0);
+            }),
+            ChildProcess::start_blocked(get_aio_wait_call(), || {
                 _ = write_asynchronously(&overwritten, 0, Some(b"new"))
             }),
         ];

@@ -7,6 +7,7 @@ use std::os::fd::AsRawFd;
 use std::ptr::null_mut;
 
 use io_uring::{IoUring, opcode, squeue, types};
+use rustix::mm::{MapFlags, ProtFlags, mmap};
 
 fn check_result(result: i64) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
@@ -191,11 +192,22 @@ unsafe impl Send for Mapping {}
 
 impl Mapping {
     pub fn new(file: &File, length: usize) -> Self {
-        use rustix::mm::{MapFlags, ProtFlags, mmap};
-        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        Self::map_file(file, length, MapFlags::SHARED).unwrap()
+    }
+
+    /// Keeps `file` open without a descriptor. The mapping is private before Linux 6.6, which refuses a shared one.
+    pub fn hold_file(file: &File) -> Self {
+        match Self::map_file(file, 1, MapFlags::SHARED) {
+            Err(rustix::io::Errno::NODEV) => Self::map_file(file, 1, MapFlags::PRIVATE).unwrap(),
+            result => result.unwrap(),
+        }
+    }
+
+    fn map_file(file: &File, length: usize, flags: MapFlags) -> rustix::io::Result<Self> {
         // SAFETY: the kernel chooses the address.
-        let address = unsafe { mmap(null_mut(), length, protection, MapFlags::SHARED, file, 0) }.unwrap();
-        Self { address: address.cast(), length }
+        let address =
+            unsafe { mmap(null_mut(), length, ProtFlags::READ | ProtFlags::WRITE, flags, file, 0) }?;
+        Ok(Self { address: address.cast(), length })
     }
 
     /// # Safety
