@@ -6,11 +6,14 @@
 
 **Cause.** The mount took the two names for hard links if the source still had the file. Another mount had renamed it there and back between the lookups.
 
-**Fix.** The mount looks both names up again, and requires the same file with the same stored change time.
+**First fix.** The mount looked both names up again, and required the same file with the same stored change time. But a rename keeps a change time that is up to 2 s ahead of its own,
+as it is when the clock catches up after a step back. The check then still took the two names for hard links.
 
-**What remains.** By the source, a rename keeps a change time that is ahead of its own by about a second or less, as after a small clock step, and is then not noticed.
+**Fix.** The new request `CompareEntries` reads both names at one moment on the leader. The first fix remains for a leader of 0.5.0.
 
-**Test.** `concurrent_names::names_between_which_a_linked_file_alternates_are_no_hard_links` puts one rename after each lookup of the client's check.
-It failed in a build that ignored the change times. A mount test without pauses passed without the fix too, and was not kept.
+Letting each change advance the time by 1 ns was not built. It would need the finalization, and a later change time of the file's data would still hide the inode's.
 
-**Cost.** One more lookup for a `rename` between two links of one file.
+**Test.** `concurrent_names::renames_that_keep_the_change_time_make_no_hard_links` failed with the first fix. `names_between_which_a_linked_file_alternates_are_no_hard_links` failed in a build that
+ignored the change times. A mount test without pauses passed without any fix, and was not kept.
+
+**Cost.** One new request. A `rename` between two links of one file needs the leader, also if both names are cached.

@@ -53,10 +53,20 @@ impl Client {
     /// A concurrent change of that file's names can make the result false.
     #[doc(hidden)]
     pub async fn are_hard_links(&self, user: &User, entries: [(FileId, &[u8]); 2]) -> Result<bool> {
+        let request = CompareEntries {
+            user: user.clone(),
+            entries: entries.map(|(parent, name)| (parent, name.into())),
+        };
+        match self.context.call_metadata(request).await {
+            // A leader of the previous release lacks the request.
+            Err(Error::Metadata(MetadataError::InvalidRequest(_))) => {}
+            result => return result,
+        }
         loop {
             let first = self.look_up_inexact(user, entries[0].0, entries[0].1).await?;
             let second = self.look_up_inexact(user, entries[1].0, entries[1].1).await?;
-            // Unlike a write, a rename updates the stored change time. So does `chmod`, so different times prove nothing.
+            // Unlike a write, a rename updates the stored change time, unless that is slightly in the future.
+            // So does `chmod`, so different times prove nothing.
             if first.file != second.file || first.change_time == second.change_time {
                 return Ok(first.file == second.file);
             }

@@ -93,6 +93,9 @@ fn check_namespace_request(request: &NamespaceRequest) -> Result {
         | NamespaceRequest::ReplaceDirectory(ReplaceDirectory(request, _)) => {
             check_name(&request.old_name).and(check_name(&request.new_name))
         }
+        NamespaceRequest::CompareEntries(request) => {
+            request.entries.iter().try_for_each(|(_, name)| check_name(name))
+        }
         NamespaceRequest::Create(request) => check_create(request),
         NamespaceRequest::Undelete(Undelete { entries, .. }) => {
             check_limit("entry count", entries.len(), MAX_TRASH_BATCH_SIZE)?;

@@ -7,8 +7,8 @@ use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::archive::FileDescription;
 use stripefs_protocol::metadata::{
-    Attributes, CheckAccess, DirectoryEntry, DirectoryPage, FileError, ListAncestors, Lookup, Name, Open,
-    ReadDirectory, StripingReport,
+    Attributes, CheckAccess, CompareEntries, DirectoryEntry, DirectoryPage, FileError, ListAncestors, Lookup,
+    Name, Open, ReadDirectory, StripingReport,
 };
 
 use super::directory::{StoredEntry, find_entry, get_entry_at, get_searchable_directory, list_entries};
@@ -33,6 +33,14 @@ pub(super) fn find_file(view: &dyn View, request: &Lookup) -> Result<Option<File
 
 pub(crate) fn look_up_name(view: &dyn View, request: &Lookup) -> Result<Attributes> {
     get_attributes(view, find_file(view, request)?.ok_or(FileError::NotFound)?)
+}
+
+pub(crate) fn compare_entries(view: &dyn View, request: &CompareEntries) -> Result<bool> {
+    let [first, second] = request.entries.clone().map(|(parent, name)| -> Result<FileId> {
+        Ok(find_file(view, &Lookup { user: request.user.clone(), parent, name })?
+            .ok_or(FileError::NotFound)?)
+    });
+    Ok(first? == second?)
 }
 
 pub(crate) fn check_access(view: &dyn View, request: &CheckAccess) -> Result<()> {

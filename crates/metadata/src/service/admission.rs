@@ -65,6 +65,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | Namespace::FindFilesExtended(FindFilesExtended(FindFiles { user, .. }, _))
             | Namespace::GetPrivileges(GetPrivileges { user, .. })
             | Namespace::DescribePrivileges(DescribePrivileges { user, .. })
+            | Namespace::CompareEntries(CompareEntries { user, .. })
             | Namespace::ListAncestors(ListAncestors { user, .. })
             | Namespace::GetQuotas(GetQuotas { user, .. })
             | Namespace::ListTrash(ListTrash { user, .. })

@@ -165,6 +165,9 @@ impl Leader {
             Request::DescribePrivileges(request) => {
                 self.answer_query(request, namespace::describe_privileges).await?
             }
+            Request::CompareEntries(request) => {
+                self.answer_query(request, namespace::compare_entries).await?
+            }
             Request::ListAncestors(request) => self.answer_query(request, namespace::list_ancestors).await?,
             Request::CheckAccess(request) => self.answer_query(request, namespace::check_access).await?,
             Request::ReadLink(ReadLink { file }) => {

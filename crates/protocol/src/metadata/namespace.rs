@@ -61,6 +61,7 @@ define_requests! {
         RemoveEntry => (),
         ListRemovals => super::RemovalPage,
         DiscardListedTrash => (),
+        CompareEntries => bool,
     }
 }
 
@@ -187,6 +188,13 @@ pub struct GetPrivileges {
 pub struct ListAncestors {
     pub user: User,
     pub directory: FileId,
+}
+
+/// Returns whether both entries, each a parent and a name, have the same file at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompareEntries {
+    pub user: User,
+    pub entries: [(FileId, Name); 2],
 }
 
 /// What a user's write does to a file's set-ID bits and capabilities.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stripefs_client::*;
+use stripefs_protocol::metadata::{MetadataRequest, NamespaceRequest};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
@@ -162,9 +163,14 @@ async fn names_between_which_a_linked_file_alternates_are_no_hard_links() {
     let check_link = |name| client.are_hard_links(ROOT, [(FileId::ROOT, b"free"), (FileId::ROOT, name)]);
     assert_eq!(check_link(b"link").await, Ok(true));
 
-    // One rename follows each lookup, so the first three lookups find the file.
+    // The leader has the previous release. One rename follows each lookup, so the first three lookups find the file.
     let (start, delay) = (Instant::now(), Duration::from_millis(200));
-    link.set_interceptor(move |_| Fault::Delay(delay));
+    link.set_interceptor(move |request| match request {
+        Request::Metadata(MetadataRequest::Namespace(NamespaceRequest::CompareEntries(_))) => {
+            Fault::UnknownRequest
+        }
+        _ => Fault::Delay(delay),
+    });
     let renames = async {
         for (index, old, new) in [(1, "/free", "/held"), (2, "/held", "/free"), (3, "/free", "/held")] {
             tokio::time::sleep_until(start + index * delay + delay / 2).await;
@@ -172,4 +178,29 @@ async fn names_between_which_a_linked_file_alternates_are_no_hard_links() {
         }
     };
     assert_eq!(tokio::join!(check_link(b"held"), renames).0, Err(Error::File(FileError::NotFound)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn renames_that_keep_the_change_time_make_no_hard_links() {
+    let cluster = Cluster::start().await;
+    let ((client, link), (renamer, _)) =
+        (cluster.start_client(WaitPolicy::Forever), cluster.start_client(WaitPolicy::Forever));
+    cluster.environment.set_wall_offset(30);
+    let new_file = NewFile::Regular { striping: None };
+    let file = renamer.create_path(ROOT, "/free", 0o644, new_file).await.unwrap().file;
+    let change_time = client.create_link(ROOT, file, FileId::ROOT, b"link").await.unwrap().change_time;
+    // The clock steps back, and returns to 1 s before that time.
+    cluster.environment.set_wall_offset(0);
+    sleep_seconds(29).await;
+
+    let delay = Duration::from_millis(200);
+    link.set_interceptor(move |_| Fault::Delay(delay));
+    let rename = async {
+        sleep(delay + delay / 2).await;
+        renamer.rename_path(ROOT, "/free", "/held", RenameMode::Replace).await.unwrap();
+        assert_eq!(renamer.get_attributes(file).await.unwrap().change_time, change_time);
+    };
+    let check = client.are_hard_links(ROOT, [(FileId::ROOT, b"free"), (FileId::ROOT, b"held")]);
+    assert_eq!(tokio::join!(check, rename).0, Err(Error::File(FileError::NotFound)));
+    assert_eq!(client.are_hard_links(ROOT, [(FileId::ROOT, b"held"), (FileId::ROOT, b".")]).await, Ok(false));
 }

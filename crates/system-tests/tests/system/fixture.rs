@@ -69,6 +69,8 @@ pub enum Fault {
     ForeignPeer,
     /// The connection breaks, and the request arrives after the duration.
     LoseReply(Duration),
+    /// The server cannot decode it, like one of the previous release.
+    UnknownRequest,
 }
 
 type Services = Arc<Mutex<BTreeMap<SocketAddr, Arc<dyn Service>>>>;
@@ -139,6 +141,7 @@ impl Transport for Link {
             });
         }
         let fault = self.choose_fault(address, &request);
+        let request = if let Fault::UnknownRequest = fault { Frame::encode(&u32::MAX) } else { request };
         let reply_delay = if let Fault::DelayReply(delay) = fault { delay } else { LATENCY };
         let (delay, loses_reply, service) = match (fault, self.find_service(address)) {
             (Fault::ForeignPeer, _) => {
@@ -147,7 +150,9 @@ impl Transport for Link {
             (Fault::Refuse, _) | (_, None) => {
                 return Box::pin(async move { Err(RpcError::ConnectFailed { address, reason }) });
             }
-            (Fault::None | Fault::DelayReply(_), Some(service)) => (Duration::ZERO, false, service),
+            (Fault::None | Fault::DelayReply(_) | Fault::UnknownRequest, Some(service)) => {
+                (Duration::ZERO, false, service)
+            }
             (Fault::Delay(delay), Some(service)) => (delay, false, service),
             (Fault::LoseReply(delay), Some(service)) => (delay, true, service),
         };
