@@ -90,8 +90,17 @@ fn check_processes(cluster: &LocalCluster) -> Result<()> {
 impl RunArguments {
     /// The workload is another process, so that the nodes that this one forks inherit no file of a mount.
     fn start_workload(&self, cluster: &LocalCluster, history_path: &Path) -> Result<Child> {
-        let LoadOptions { seconds, seed, rate, saturating_threads, soft_mounts, parity_count, user, skip } =
-            &self.load;
+        let LoadOptions {
+            seconds,
+            seed,
+            rate,
+            saturating_threads,
+            preempt_callers,
+            soft_mounts,
+            parity_count,
+            user,
+            skip,
+        } = &self.load;
         let mut command = Command::new(std::env::current_exe()?);
         command.args([
             "workload".into(),
@@ -102,6 +111,7 @@ impl RunArguments {
             format!("--soft-mounts={soft_mounts}"),
             format!("--parity-count={parity_count}"),
         ]);
+        command.args(preempt_callers.then_some("--preempt-callers"));
         command.args(user.map(|user| format!("--user={user}")));
         command.args(skip.iter().map(|name| format!("--skip={name}")));
         command.arg("--cluster").arg(cluster.get_directory()).arg("--history").arg(history_path);

@@ -5,22 +5,27 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::process::{ChildStdin, ChildStdout, Command, Stdio};
 
 use anyhow::{Context, Result};
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, chmod, fallocate};
 use serde::{Deserialize, Serialize};
 
 use super::interfaces::{OpenFile, Resources};
+use super::preemption::run_preempted_call;
 use crate::cell::{FileNumber, Run, decode_runs, fill_cells};
 use crate::history::{Interface, Operation, PAGE_SIZE};
+
+/// The name of the [`Operation::Other`] that sets the file's mode.
+pub const MODE_CHANGE_NAME: &str = "chmod";
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     Open { path: PathBuf, flags: i32 },
-    Call { file: FileNumber, interface: Interface, operation: Operation },
+    Call { file: FileNumber, interface: Interface, operation: Operation, is_preempted: bool },
     Close,
 }
 
@@ -88,6 +93,10 @@ fn run_operation(
             offset,
             length,
         )?,
+        Operation::Other(name) if name == MODE_CHANGE_NAME => {
+            // `fchmod` refuses a descriptor with `O_PATH`.
+            chmod(format!("/proc/self/fd/{}", file.descriptor.as_raw_fd()), 0o644.into())?
+        }
         Operation::Stat { .. } | Operation::WaitForLock | Operation::Other(_) => {
             return Err(io::ErrorKind::Unsupported.into());
         }
@@ -108,9 +117,10 @@ pub fn serve_requests() -> Result<()> {
                     Vec::new()
                 })
             }
-            Request::Call { file, interface, operation } => {
+            Request::Call { file, interface, operation, is_preempted } => {
                 let open_file = open_file.as_mut().context("no file is open")?;
-                run_operation(&mut resources, (open_file, file), interface, operation)
+                let call = || run_operation(&mut resources, (open_file, file), interface, operation);
+                if is_preempted { run_preempted_call(call) } else { call() }
             }
             Request::Close => {
                 open_file = None;

@@ -30,6 +30,9 @@ fn convert_completion(result: i64) -> io::Result<usize> {
 /// A shared mapping. Only the kernel accesses it, so that a failed page fault gives `EFAULT` instead of SIGBUS.
 struct Mapping(*mut libc::c_void);
 
+// SAFETY: any thread may pass the address to the kernel, or unmap it.
+unsafe impl Send for Mapping {}
+
 impl Mapping {
     fn get_address(&self, offset: u64, length: usize) -> *mut libc::c_void {
         assert!(offset + length as u64 <= MAPPING_SIZE, "{length} bytes at {offset} exceed the mapping");

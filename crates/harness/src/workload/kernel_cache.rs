@@ -21,7 +21,7 @@ const THREAD_COUNT: usize = 4;
 pub const CALLER_COUNT: usize = 4 * THREAD_COUNT;
 const ATOMIC_INTERFACES: [Interface; 3] = [SystemCall, Aio, IoUring];
 const READ_INTERFACES: [Interface; 6] = [SystemCall, Aio, IoUring, Sendfile, Mapping, Mapping];
-const READ_FLAGS: [i32; 4] = [O_RDONLY, O_RDONLY, O_RDWR, O_RDWR | O_DIRECT];
+pub const READ_FLAGS: [i32; 4] = [O_RDONLY, O_RDONLY, O_RDWR, O_RDWR | O_DIRECT];
 const WRITE_FLAGS: [i32; 3] = [O_WRONLY, O_RDWR, O_RDWR | O_DIRECT];
 /// Files that grow stay below this size, and so within a mapping.
 const SIZE_LIMIT: u64 = super::interfaces::MAPPING_SIZE / 2;

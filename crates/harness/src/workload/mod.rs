@@ -12,6 +12,8 @@ mod kernel_cache;
 mod locks;
 mod models;
 mod movement;
+mod preempted_calls;
+mod preemption;
 mod purge;
 mod saturation;
 mod shared_files;
@@ -85,6 +87,7 @@ const SCENARIOS: &[Scenario] = &[
     ("import", import::import_file),
     ("undelete", trash::remove_and_undelete),
     ("purge", purge::purge_idle_file),
+    ("preempted", preempted_calls::change_beside_preempted_call),
 ];
 
 /// The options that `run` passes on to its workload.
@@ -102,6 +105,9 @@ pub struct LoadOptions {
     /// Threads without a rate limit, which run for 30 s of every 90 s
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub saturating_threads: usize,
+    /// Add the scenario `preempted`, whose calls get no CPU just after a reply; needs root and two CPUs
+    #[arg(long)]
+    pub preempt_callers: bool,
     /// How many mounts have the option `soft`; they are the last ones
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     pub soft_mounts: usize,
@@ -199,6 +205,9 @@ impl WorkloadArguments {
     pub fn run_command(self) -> Result<()> {
         let administrator = self.cluster.as_deref().map(Administrator::connect).transpose()?;
         let recorder = Recorder::create(&self.history)?;
+        if self.load.preempt_callers {
+            preemption::enable_preemption()?;
+        }
         if let Some(user) = self.load.user {
             switch_process_user(user).with_context(|| format!("cannot switch to --user={user}"))?;
         }
@@ -220,8 +229,9 @@ impl WorkloadArguments {
         let build_mount =
             |(index, path)| Mount { path, is_soft: index >= hard_mount_count, generation: 0.into() };
         let mounts = self.mount_points.into_iter().enumerate().map(build_mount).collect();
-        let callers =
-            (0..kernel_cache::CALLER_COUNT).map(|_| Caller::start_process()).collect::<Result<_>>()?;
+        let callers = (0..kernel_cache::CALLER_COUNT + preempted_calls::CALLER_COUNT)
+            .map(|_| Caller::start_process())
+            .collect::<Result<_>>()?;
         let workload = Arc::new(Workload {
             index: self.index,
             mounts,
@@ -246,6 +256,7 @@ impl WorkloadArguments {
             !self.load.skip.iter().any(|skipped| skipped == name)
                 && (name != "drain" || self.index == 0)
                 && (name != "saturate" || self.load.saturating_threads > 0)
+                && (name != "preempted" || self.load.preempt_callers)
         };
         let mut threads = Vec::new();
         for (scenario_index, &(name, run_round)) in

@@ -49,6 +49,8 @@ pub struct Handle {
 
 /// A file that a [`Caller`] has open on one mount.
 pub struct CallerHandle {
+    /// Whether its calls get no CPU after each reply.
+    pub is_preempted: bool,
     caller: Caller,
     mount_index: usize,
     number: FileNumber,
@@ -253,7 +255,8 @@ impl<'a> Worker<'a> {
         let mount_index = mount_index % hard_mount_count.max(1);
         let mount_generation = self.get_generation(mount_index);
         let caller = self.workload.idle_callers.lock().pop().expect("CALLER_COUNT is too small");
-        let mut handle = CallerHandle { caller, mount_index, number: file.number, mount_generation };
+        let mut handle =
+            CallerHandle { is_preempted: false, caller, mount_index, number: file.number, mount_generation };
         let result = self
             .call_on_mount(mount_index, "open", |root| {
                 handle.caller.run_request(&Request::Open { path: root.join(&file.path), flags })
@@ -272,7 +275,12 @@ impl<'a> Worker<'a> {
         mut operation: Operation,
     ) -> CallResult {
         self.check_generation(handle.mount_index, handle.mount_generation)?;
-        let request = Request::Call { file: handle.number, interface, operation: operation.clone() };
+        let request = Request::Call {
+            file: handle.number,
+            interface,
+            operation: operation.clone(),
+            is_preempted: handle.is_preempted,
+        };
         let describe = |content: Option<&Vec<Run>>| {
             if let Operation::Read { runs, .. } = &mut operation {
                 *runs = content.cloned().unwrap_or_default();
