@@ -15,6 +15,8 @@ const MAX_REMOVAL_GAP: Duration = Duration::from_secs(2);
 const PROCESS_ID_COUNT: u64 = 1_000_000_000;
 /// A removal of nothing but such files is a program's, even if it has happened only once.
 const TEMPORARY_SUFFIXES: [&[u8]; 4] = [b"-journal", b"-wal", b"-shm", b".lock"];
+/// SQLite applies such a file to the database whose name precedes the suffix.
+const JOURNAL_SUFFIXES: [&[u8]; 2] = [b"-journal", b"-wal"];
 
 /// Even for the files that one process has removed. The next number has the temporary files of that process.
 pub type RemovalId = u64;
@@ -33,6 +35,8 @@ pub struct Removals<'a> {
     sequence_ends: BTreeMap<Duration, Duration>,
     /// For each file. A file that a rename has replaced belongs to no removal.
     pub ids: Vec<Option<RemovalId>>,
+    /// The files that count as temporary, although their process may have removed them with the rest.
+    doubtful_indexes: Vec<usize>,
 }
 
 impl<'a> Removals<'a> {
@@ -44,7 +48,7 @@ impl<'a> Removals<'a> {
         let sequences = times.chunk_by(|earlier, later| *later - *earlier <= MAX_REMOVAL_GAP);
         let sequence_ends =
             sequences.flat_map(|times| times.iter().map(|&time| (time, times[times.len() - 1]))).collect();
-        let mut removals = Self { tree, sequence_ends, ids: Vec::new() };
+        let mut removals = Self { tree, sequence_ends, ids: Vec::new(), doubtful_indexes: Vec::new() };
         removals.ids = tree.files.iter().map(|file| removals.compute_id(file.removal)).collect();
         removals.separate_temporary_files();
         removals
@@ -75,7 +79,8 @@ impl<'a> Removals<'a> {
             files.filter_map(|(index, (file, id))| Some((index, file, (*id)?)))
         };
         let (mut name_counts, mut listed_times) = (HashMap::<_, usize>::new(), HashMap::new());
-        let mut ordinary_ids = BTreeSet::new();
+        let (mut ordinary_ids, mut last_times, mut unlisted_times) =
+            (BTreeSet::new(), HashMap::new(), HashMap::new());
         for (index, directory) in self.tree.directories.iter().enumerate() {
             if let Some(removal) = directory.recovered_removal.filter(|&removal| is_directory_open(removal)) {
                 listed_times.extend(
@@ -85,6 +90,13 @@ impl<'a> Removals<'a> {
         }
         for (_, file, id) in list_files() {
             *name_counts.entry((id, file.parent, file.get_name())).or_default() += 1;
+            let last_time =
+                last_times.entry((id, file.parent, &file.get_name().0[..])).or_insert(Duration::ZERO);
+            *last_time = file.removal.service_time.max(*last_time);
+            if !is_directory_open(file.removal) && !file.is_directory() {
+                let time = unlisted_times.entry((id, file.parent)).or_insert(Duration::ZERO);
+                *time = file.removal.service_time.max(*time);
+            }
             if is_directory_open(file.removal) && self.find_directory_removal(file) == Some(id) {
                 let time = listed_times.entry((id, file.parent)).or_insert(Duration::ZERO);
                 *time = file.removal.service_time.max(*time);
@@ -93,20 +105,37 @@ impl<'a> Removals<'a> {
             // The rest of a removal that was recovered in part can be any of its files.
             ordinary_ids.extend((!has_suffix || self.find_directory_removal(file) == Some(id)).then_some(id));
         }
-        let is_temporary_file = |&(_, file, id): &(usize, &RemovedFile, RemovalId)| {
+        // A walk keeps its directory open to the end, so another process has opened this one.
+        listed_times.retain(|key, time| unlisted_times.get(key).is_none_or(|later| later <= time));
+        let (mut temporary_indexes, mut doubtful_indexes) = (Vec::new(), Vec::new());
+        for (index, file, id) in list_files() {
+            let (name, time) = (&file.get_name().0[..], file.removal.service_time);
+            let has_left_with_directory = self.find_directory_removal(file) == Some(id);
+            let listed_time = listed_times.get(&(id, file.parent));
+            let is_unlisted = !file.is_directory() && !is_directory_open(file.removal);
             let is_repeated = name_counts[&(id, file.parent, file.get_name())] > 1;
-            let precedes_listing =
-                listed_times.get(&(id, file.parent)).is_some_and(|time| file.removal.service_time < *time);
-            !ordinary_ids.contains(&id)
-                || (!file.is_directory()
-                    && !is_directory_open(file.removal)
-                    && (is_repeated || precedes_listing))
-        };
-        for (index, id) in
-            Vec::from_iter(list_files().filter(is_temporary_file).map(|(index, _, id)| (index, id)))
-        {
-            self.ids[index] = Some(id + 1);
+            let database = JOURNAL_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(*suffix));
+            let database_time = database.map(|database| last_times.get(&(id, file.parent, database)));
+            let is_resumed = has_left_with_directory && matches!(file.parent, Parent::Existing(_));
+            let is_temporary = !ordinary_ids.contains(&id)
+                || (database_time == Some(None)
+                    && !file.is_directory()
+                    && !is_resumed
+                    && !(has_left_with_directory && !is_unlisted))
+                || (is_unlisted && listed_time.is_some_and(|listed_time| time < *listed_time));
+            let precedes_database =
+                database_time.flatten().is_some_and(|database_time| time < *database_time);
+            let is_last = last_times[&(id, file.parent, name)] == time;
+            if is_temporary || (is_unlisted && (is_repeated || precedes_database)) {
+                temporary_indexes.push(index);
+                doubtful_indexes.extend(
+                    (!is_temporary && is_last && (precedes_database || has_left_with_directory))
+                        .then_some(index),
+                );
+            }
         }
+        temporary_indexes.into_iter().for_each(|index| self.ids[index] = self.ids[index].map(|id| id + 1));
+        self.doubtful_indexes = doubtful_indexes;
     }
 
     /// Returns the removals that the user means among the files for which `is_eligible` holds, or `None` if that is
@@ -153,7 +182,9 @@ impl<'a> Removals<'a> {
                 files.filter(|(file, ..)| !file.is_directory() && matches!(file.parent, Parent::Removed(_)));
             ids.extend(earlier.map(|(_, id, _)| id));
         }
-        (ids.len() <= 2).then_some(ids)
+        let is_doubtful =
+            |&index: &usize| is_eligible(index) && self.ids[index].is_some_and(|id| ids.contains(&(id - 1)));
+        (ids.len() <= 2 && !self.doubtful_indexes.iter().any(is_doubtful)).then_some(ids)
     }
 }
 
@@ -226,6 +257,31 @@ mod tests {
     fn temporary_files_are_never_the_default() {
         assert!(select_names(&["db-journal 1 9"]).unwrap().is_empty());
         assert_eq!(select_names(&["result 1 9", "flag 1 8", "flag 1 7"]).unwrap(), ["result"]);
+    }
+
+    #[test]
+    fn a_journal_without_its_database_stays_in_the_trash() {
+        assert_eq!(select_names(&["db-journal 2 12", "result 1 9", "db-journal 1 8"]).unwrap(), ["result"]);
+    }
+
+    #[test]
+    fn a_listing_by_another_process_splits_no_removal() {
+        let names = select_names(&["run/ 1 10", "third 1 9", "second -1 8", "first 1 7"]);
+        assert_eq!(names.unwrap(), ["run/", "third", "second", "first"]);
+    }
+
+    #[test]
+    fn a_file_that_may_be_temporary_or_part_of_the_tree_is_ambiguous() {
+        for process in [0, 1] {
+            let format_files =
+                |files: [(&str, u8); 3]| files.map(|(name, second)| format!("{name} {process} {second}"));
+            for files in
+                [[("run/", 10), ("db", 9), ("db-journal", 8)], [("run/", 10), ("output", 9), ("output", 8)]]
+            {
+                let lines = format_files(files);
+                assert_eq!(select_names(&lines.each_ref().map(String::as_str)), None, "{lines:?}");
+            }
+        }
     }
 
     #[test]

@@ -1,0 +1,7 @@
+# `undelete` returned the journal of a commit just before `rm -r`
+
+**Found by** an independent tester (a model), in the new selection of removals.
+
+**Symptom and cause.** Without a known process, both belonged to one removal.
+
+**Fix.** A journal that left before its database is ambiguous, unless the directory was open. Omitting it silently was rejected, because a database needs its hot journal. Test: `a_file_that_may_be_temporary_or_part_of_the_tree_is_ambiguous`.
