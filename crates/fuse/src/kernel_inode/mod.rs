@@ -418,8 +418,10 @@ impl LockedRequest {
             return Ok(attributes);
         }
         // Only an update can change the size without zeroing bytes of a dirty last page; see `growth`.
+        // It also takes the lease, without which a reader's size would lack other mounts' extensions.
+        let has_readers = inode.state.lock().has_readable_handles();
         let keeps_size = self.holder != LockHolder::Truncate
-            && (inode.has_leased_pages() || inode.pages.lock().has_writable_mapping());
+            && (has_readers || inode.has_leased_pages() || inode.pages.lock().has_writable_mapping());
         let can_freeze =
             |state: &CacheState| !keeps_size || !state.has_handles() || state.find_stable_size().is_some();
         let (version, stable_size) = loop {

@@ -319,11 +319,16 @@ impl KernelInode {
             Ok(call) => connection.query_cached_status(call).await.map(drop),
             Err(errno) => Err(io::Error::from_raw_os_error(errno.code())),
         };
+        let mut state = self.state.lock();
+        // A forced reply has ended the update, and the kernel may have applied it already.
+        if !state.has_update() {
+            return Ok(());
+        }
         // No read can lock that page.
         let result = result.and_then(|()| connection.inflate_size(self.file));
-        let mut state = self.state.lock();
         match &result {
-            Ok(()) if state.keeps_lease_after_inflation() => {}
+            // A page read has begun during this step.
+            Ok(()) if state.has_pages() => {}
             Ok(()) => self.release_lease(),
             Err(error) => tracing::warn!(file = %self.file, "extending writes are serialized: {error}"),
         }

@@ -165,6 +165,8 @@ pub(super) struct CacheState {
     page_read_times: Vec<Instant>,
     page_read_count: u64,
     update: Option<Update>,
+    /// The size of the running [`Step::Raise`], or 0. It can outlast its update.
+    step_raise_size: u64,
     /// When the running query had its lease.
     query_start_time: Option<Instant>,
     /// The total duration of the latest consecutive slow queries.
@@ -227,6 +229,7 @@ impl CacheState {
             page_read_times: Vec::new(),
             page_read_count: 0,
             update: None,
+            step_raise_size: 0,
             query_start_time: None,
             slow_query_duration: Duration::ZERO,
             blocked_refresh_size: None,

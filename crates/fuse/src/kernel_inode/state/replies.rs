@@ -228,7 +228,8 @@ impl CacheState {
         if reply.is_overtaken {
             self.repair_size(reply.find_pending_size().unwrap_or(self.size.min));
         } else if let Some(size) = reply.find_pending_size() {
-            self.size = Bounds::new(size);
+            // A running notification may follow the reply.
+            self.size = Bounds { min: size, max: size.max(self.get_raised_size()).max(self.step_raise_size) };
             (self.is_size_unknown, self.is_probe_cached) = (false, false);
             if self.has_lease() || !self.has_handles() {
                 self.complete_version(reply.version);

@@ -140,6 +140,7 @@ impl CacheState {
 
     /// Returns the next step, once the previous one has ended.
     pub(crate) fn begin_step(&mut self, now: Instant) -> Option<Step> {
+        self.step_raise_size = 0;
         self.probes = self.probes.filter(|(_, expiry)| *expiry > now);
         self.users.lease_backoff_deadline.take_if(|deadline| *deadline <= now);
         if !self.has_steps() {
@@ -218,10 +219,18 @@ impl CacheState {
             }
             Phase::Raising { size, .. } => {
                 let old_size = self.size.min;
-                self.size.max = self.size.max.max(size);
+                (self.size.max, self.step_raise_size) = (self.size.max.max(size), size);
                 self.include_append_offsets(self.size);
                 return Some(Step::Raise { old_size, size });
             }
+            // The truncate that has ruled out a raise has returned, and only a lower size may be deferred.
+            Phase::Refreshing
+                if self.has_size_change()
+                    && !self.may_truncate_pages()
+                    && self
+                        .get_min_size()
+                        .zip(update.query)
+                        .is_some_and(|(min_size, (size, _))| min_size < size) => {}
             // The change may be waiting for the mount that waits for this update. `stat` waits in its place.
             Phase::Refreshing if self.has_size_change() => {
                 // An allocation could then wait for a page read that waits for the size, so it gets time to end.
@@ -393,24 +402,13 @@ impl CacheState {
         true
     }
 
-    /// Returns whether a page read has begun during [`Step::Inflate`], or a reply may replace the inflated size.
-    pub(crate) fn keeps_lease_after_inflation(&self) -> bool {
-        self.has_pages() || !self.has_update()
-    }
-
+    /// Requires that the update has not ended since [`Step::Inflate`].
     pub(crate) fn record_inflation(&mut self, has_succeeded: bool) {
         self.can_inflate = has_succeeded;
-        match self.update.take() {
-            // A caller that needs the true size may have arrived meanwhile, with a later version.
-            Some(update) if has_succeeded => {
-                self.complete_version(update.version);
-                self.needs_lock |= self.has_old_append_offsets() && !self.has_locking_write();
-            }
-            Some(_) => {}
-            None => {
-                self.is_size_unknown = true;
-                self.record_overtaken_step(self.size.max);
-            }
+        // A caller that needs the true size may have arrived meanwhile, with a later version.
+        if let Some(update) = self.update.take().filter(|_| has_succeeded) {
+            self.complete_version(update.version);
+            self.needs_lock |= self.has_old_append_offsets() && !self.has_locking_write();
         }
     }
 }

@@ -101,8 +101,9 @@ impl System {
     }
 
     fn send_request(&mut self, index: usize, operation: Operation) {
-        // The mount compares only the IDs of requests under the inode lock. An odd ID is that of a lock call.
-        let is_ordered = self.callers[index].lock.is_some() && operation != Operation::Probe;
+        // The mount uses only the IDs of `CREATE` and of requests under the inode lock. An odd ID is that of a lock call.
+        let is_ordered = self.callers[index].lock.is_some() && operation != Operation::Probe
+            || matches!(operation, Operation::Create(_));
         self.kernel.last_request_id += if is_ordered { 2 } else { 0 };
         let request_id = if is_ordered { self.kernel.last_request_id } else { 0 };
         let call = Call { request_id, thread_id: index as u32 + 1 };
@@ -115,6 +116,7 @@ impl System {
     fn start_call(&mut self, index: usize, syscall: Syscall) -> Option<()> {
         match syscall {
             Syscall::Open(usage) => self.send_request(index, Operation::Open(usage)),
+            Syscall::Create(usage) => self.send_request(index, Operation::Create(usage)),
             Syscall::Close(usage) => {
                 self.history.reader_count -= u8::from(usage == HandleUse::Read);
                 self.send_request(index, Operation::Close(usage));
@@ -189,10 +191,17 @@ impl System {
         caller.phase = CallerPhase::Returning;
         match (reply, syscall) {
             (Reply::Probe, _) => self.send_size_change(index, syscall)?,
+            (Reply::ForcedAttributes { size, marker }, Syscall::Create(_)) => {
+                if !self.kernel.is_unstable {
+                    self.set_attributes(size, marker);
+                }
+                self.send_request(index, Operation::GetAttributes);
+            }
             (Reply::ForcedAttributes { size, marker }, _) => self.set_attributes(size, marker),
             (Reply::Attributes { size }, _) => {
                 let is_displaced = caller.is_displaced.take() == Some(true);
                 self.apply_attributes(size, is_displaced);
+                self.history.reader_count += u8::from(syscall == Syscall::Create(HandleUse::Read));
             }
             (Reply::Success, Syscall::Allocate { end }) => self.raise_size(end),
             (Reply::Success, Syscall::Open(usage)) => {

@@ -3,7 +3,6 @@
 use super::super::{INFLATED_SIZE, ReplyKind};
 use super::scenario::{Exception, Scenario};
 use super::system::System;
-use super::updates::UpdatePhase;
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
 pub(super) enum Invariant {
@@ -62,12 +61,10 @@ impl SizeHistory {
 
 impl System {
     pub(super) fn may_exceed_bounds(&self, scenario: &Scenario) -> bool {
-        let has_obsolete_raise = !self.state.has_update()
-            && matches!(self.update, UpdatePhase::RecordRaise { .. } | UpdatePhase::RecordInflation { .. });
         let has_unknown_reply =
             self.state.unapplied_reply.is_some_and(|reply| reply.kind == ReplyKind::Unknown);
-        has_obsolete_raise && scenario.allows_exception(Exception::ObsoleteRaise)
-            || has_unknown_reply && scenario.allows_exception(Exception::ExtensionOfPreviousWorker)
+        (has_unknown_reply || self.state.has_restored_handles && self.state.needs_refresh)
+            && scenario.allows_exception(Exception::ExtensionOfPreviousWorker)
     }
 
     pub(super) fn satisfies_invariant(&self, scenario: &Scenario, invariant: Invariant) -> bool {

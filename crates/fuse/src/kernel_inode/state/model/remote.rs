@@ -4,6 +4,7 @@ use super::super::{INFLATED_SIZE, Version};
 use super::callers::Caller;
 use super::scenario::{Defect, Event, Exception, RemoteChange, Scenario};
 use super::system::System;
+use super::updates::UpdatePhase;
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 enum RemotePhase {
@@ -59,7 +60,10 @@ impl System {
             matches!(change, Some(RemoteChange::Truncate { .. })) && self.remote.phase != RemotePhase::Commit;
         let is_extending = self.callers.iter().any(Caller::is_extending)
             || self.state.update.is_some_and(|update| update.local_end > self.file_size);
+        let has_obsolete_raise =
+            !self.state.has_update() && matches!(self.update, UpdatePhase::RecordRaise { .. });
         if is_truncating && is_extending && scenario.allows_exception(Exception::TruncateBesideExtension)
+            || has_obsolete_raise && scenario.allows_exception(Exception::ObsoleteRaise)
             || self.may_exceed_bounds(scenario)
         {
             self.history.max_size = u64::MAX;
@@ -101,6 +105,11 @@ impl System {
             }
             RemotePhase::Return => self.end_remote_change(scenario),
             RemotePhase::ReturnWithoutRecall => {
+                if self.state.get_unapplied_end() > self.file_size
+                    && scenario.allows_exception(Exception::UnleasedTruncate)
+                {
+                    self.remote.max_size = u64::MAX;
+                }
                 let has_forced_size = self.kernel.marker != 0 && self.kernel.size < INFLATED_SIZE;
                 if self.history.reader_count > 0
                     && (has_forced_size || self.callers.iter().any(Caller::may_get_forced_size))

@@ -14,6 +14,7 @@ use crate::kernel_inode::{HandleUse, Writer};
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
 pub(super) enum Operation {
     Open(HandleUse),
+    Create(HandleUse),
     /// `FLUSH` and then `RELEASE`.
     Close(HandleUse),
     Write {
@@ -52,6 +53,7 @@ impl Operation {
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
 enum Phase {
     Arrive,
+    RecordCreation,
     AddHandle,
     RemoveHandle,
     BeginMeasurement,
@@ -64,7 +66,11 @@ enum Phase {
     PrepareAttributes,
     DisplaceReply(Option<Version>),
     Freeze,
-    RepeatQuery,
+    WaitForStableSize,
+    RepeatQuery {
+        version: Version,
+        stable_size: Option<(u64, Version)>,
+    },
     FindOldSize,
     MeasureOldSize,
     BeginTruncateRaise {
@@ -107,7 +113,7 @@ impl Request {
 
     pub(super) fn has_forced_reply(&self) -> bool {
         use Operation::*;
-        matches!(self.operation, Truncate { .. } | TruncateAfterFailure { .. } | Chmod)
+        matches!(self.operation, Truncate { .. } | TruncateAfterFailure { .. } | Chmod | Create(_))
     }
 
     /// Returns whether the file has its change, while the mount has yet to give the kernel its size.
@@ -121,7 +127,7 @@ impl Request {
             && matches!(
                 self.phase,
                 Freeze
-                    | RepeatQuery
+                    | RepeatQuery { .. }
                     | FindOldSize
                     | MeasureOldSize
                     | BeginTruncateRaise { .. }
@@ -158,11 +164,24 @@ impl System {
         let is_truncate = operation.find_lock_holder() == Some(LockHolder::Truncate);
         Some(match (request.phase, operation) {
             (Phase::Arrive, _) => self.begin_request(scenario, request),
-            (Phase::AddHandle, Operation::Open(usage)) => {
-                if self.state.delays_first_handle() {
-                    self.state.request_inode_lock();
-                    return Some(Phase::AddHandle);
+            (Phase::AddHandle, Operation::Open(_)) | (Phase::RecordCreation, _)
+                if self.state.delays_first_handle() =>
+            {
+                self.state.request_inode_lock();
+                request.phase
+            }
+            (Phase::RecordCreation, _) => {
+                self.record_closed_size(size);
+                if !scenario.has_defect(Defect::ForgetCreation) {
+                    request.size = self.state.record_creation(size, false, call, get_fixed_time());
                 }
+                Phase::AddHandle
+            }
+            (Phase::AddHandle, Operation::Create(usage)) => {
+                self.add_handle(usage, Writer::Thread(call.thread_id));
+                Phase::Reply
+            }
+            (Phase::AddHandle, Operation::Open(usage)) => {
                 self.add_handle(usage, Writer::Thread(call.thread_id));
                 Phase::WaitForVersion(self.state.get_version())
             }
@@ -208,20 +227,26 @@ impl System {
                 self.displace_replies();
                 Phase::Reply
             }
-            (Phase::Freeze, _) => {
+            (Phase::Freeze | Phase::WaitForStableSize, _) => {
+                let has_readers =
+                    self.state.has_readable_handles() && !scenario.has_defect(Defect::SkipLeaseBeforeChmod);
+                let keeps_size = request.phase == Phase::WaitForStableSize || !is_truncate && has_readers;
+                let stable_size =
+                    self.state.find_stable_size().filter(|_| keeps_size && self.state.has_handles());
+                if keeps_size && self.state.has_handles() && stable_size.is_none() {
+                    return Some(Phase::WaitForStableSize);
+                }
                 self.state.freeze();
-                let start_version = std::mem::replace(&mut request.version, self.state.get_version());
-                if request.version != start_version || self.state.has_lease() && !request.had_lease {
-                    Phase::RepeatQuery
-                } else if is_truncate {
-                    Phase::FindOldSize
+                let version = self.state.get_version();
+                if version != request.version || self.state.has_lease() && !request.had_lease {
+                    Phase::RepeatQuery { version, stable_size }
                 } else {
-                    Phase::Reply
+                    self.choose_forced_size(request, version, stable_size)
                 }
             }
-            (Phase::RepeatQuery, _) => {
+            (Phase::RepeatQuery { version, stable_size }, _) => {
                 request.size = self.file_size;
-                if is_truncate { Phase::FindOldSize } else { Phase::Reply }
+                self.choose_forced_size(request, version, stable_size)
             }
             (Phase::FindOldSize, _) => match self.state.get_exact_size() {
                 Some(old_size) => self.choose_truncate_raise(old_size, size),
@@ -266,6 +291,20 @@ impl System {
             }
             (phase, _) => unreachable!("{operation:?} has no phase {phase:?}"),
         })
+    }
+
+    fn choose_forced_size(
+        &mut self,
+        request: &mut Request,
+        version: Version,
+        stable_size: Option<(u64, Version)>,
+    ) -> Phase {
+        if stable_size.is_some() && self.state.may_be_inflated() {
+            self.state.unfreeze();
+            return Phase::WaitForStableSize;
+        }
+        (request.size, request.version) = stable_size.unwrap_or((request.size, version));
+        if request.operation == Operation::Chmod { Phase::Reply } else { Phase::FindOldSize }
     }
 
     fn choose_truncate_raise(&self, old_size: u64, size: u64) -> Phase {
@@ -341,6 +380,7 @@ impl System {
             Operation::Allocate { end: size } | Operation::Truncate { size } => size,
             Operation::TruncateAfterFailure { size } if size != self.file_size => return None,
             Operation::TruncateAfterFailure { .. } | Operation::Chmod => return Some(Phase::Freeze),
+            Operation::Create(_) => return Some(Phase::RecordCreation),
             _ => return Some(Phase::PrepareAttributes),
         };
         let is_truncate = matches!(request.operation, Operation::Truncate { .. });
@@ -362,6 +402,7 @@ impl System {
                 Reply::Attributes { size }
             }
             Operation::GetAttributes => Reply::Attributes { size },
+            Operation::Create(_) => Reply::ForcedAttributes { size, marker: call.get_marker() },
             Operation::Truncate { .. } | Operation::TruncateAfterFailure { .. } | Operation::Chmod => {
                 self.state.record_forced_reply((size, PERMISSIONS), request.version, call, now);
                 self.record_closed_size(size);
@@ -404,7 +445,14 @@ impl System {
                 _ = self.state.request_update()
             }
             (Phase::Commit, Operation::Truncate { .. }) => self.state.record_unknown_size(),
-            (Phase::Commit | Phase::RepeatQuery | Phase::MeasureOldSize | Phase::BeginRaise, _) => {}
+            (
+                Phase::Commit
+                | Phase::WaitForStableSize
+                | Phase::RepeatQuery { .. }
+                | Phase::MeasureOldSize
+                | Phase::BeginRaise,
+                _,
+            ) => {}
             (Phase::WaitForVersion(_) | Phase::Reply, Operation::Write { .. }) => {}
             (Phase::Reply, Operation::Allocate { .. }) => {}
             _ => return None,

@@ -8,6 +8,8 @@ pub(super) const REQUEST_LENGTH: u64 = 1000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Syscall {
     Open(HandleUse),
+    /// `O_CREAT` for a name that another mount has just created.
+    Create(HandleUse),
     Close(HandleUse),
     Write {
         offset: u64,
@@ -64,6 +66,12 @@ pub(super) enum Defect {
     AssumeForcedReply,
     /// A recall is acknowledged although an overtaken extension is unapplied.
     AcknowledgeBeforeExtension,
+    /// A forced reply replaces the inflated size of a file with readers before an update has taken the lease.
+    SkipLeaseBeforeChmod,
+    /// The reply to `CREATE` has no record.
+    ForgetCreation,
+    /// The mount never takes the inode lock.
+    SkipLockCall,
     /// The next worker gets no record of the latest reply.
     ForgetReplyRecord,
     /// A size change that ends between its commit and its reply requests no update.
@@ -79,10 +87,12 @@ pub(super) enum Defect {
 pub(super) enum Exception {
     /// A remote write sends no recall if it ends within a local extension, which the kernel may still lack.
     WriteBeforeEarlyRaise,
-    /// A forced reply replaces the inflated size while the mount has no lease.
+    /// A forced reply is applied after the loss of the lease, or a truncate or `CREATE` replaces the inflated size.
     UnleasedForcedReply,
     /// A remote truncate overlaps a local write or allocation, whose raise follows the refresh.
     TruncateBesideExtension,
+    /// A remote truncate returns without a recall, and an earlier extension is applied after the next refresh.
+    UnleasedTruncate,
     /// The notification of an update follows the forced reply that has ended that update.
     ObsoleteRaise,
     /// While the kernel's size is unknown, a local size change defers even the update for a remote extension.

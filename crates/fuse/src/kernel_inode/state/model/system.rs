@@ -114,7 +114,10 @@ impl System {
 
     /// Does what `KernelInode::change_state` and the last reference to the inode do.
     pub(super) fn end_action(&mut self, scenario: &Scenario) {
-        if self.lock_call.is_none() && self.state.take_lock_request() {
+        if self.lock_call.is_none()
+            && self.state.take_lock_request()
+            && !scenario.has_defect(Defect::SkipLockCall)
+        {
             self.lock_call = Some(LockCall::Started);
         }
         self.record_late_raises(scenario);

@@ -1,7 +1,7 @@
 use super::explore_scenario;
 use super::invariants::{INVARIANTS, Invariant};
 use super::scenario::Event::{ErrorReply, RemoteCommit, RemoteReturn, Reply, Return, Start, StoredWrite};
-use super::scenario::Syscall::{Chmod, Close, Open, SeekToEnd, Stat};
+use super::scenario::Syscall::{Chmod, Close, Create, Open, SeekToEnd, Stat};
 use super::scenario::{Defect, Event, Exception, Fault, RemoteChange, Scenario, Syscall};
 use crate::kernel_inode::HandleUse::{self, Read, Write};
 
@@ -151,7 +151,7 @@ fn a_close_and_an_open_are_safe() {
     ));
 }
 
-// Each of the following has the name and the order of a bug in `journal/bugs`.
+// Each of the following disables a safeguard. Most have the name and the order of a bug in `journal/bugs`.
 
 #[test]
 fn failed_aio_write_makes_append_overwrite() {
@@ -246,7 +246,40 @@ fn a_failed_notification_is_repeated() {
     assert_defect_is_found(&scenario, Defect::IgnoreFailedRaise, Invariant::IdleSizeIsCurrent);
 }
 
+#[test]
+fn a_late_reply_to_create_undoes_no_update() {
+    let scenario = create_scenario(&[Read], &[&[Create(Read)]], &[REMOTE_WRITE]).with_order(&[
+        Reply(0),
+        RemoteCommit,
+        RemoteReturn,
+    ]);
+    assert_defect_is_found(&scenario, Defect::ForgetCreation, Invariant::SizeIncludesReturnedChanges);
+    assert_safe(create_scenario(&[], &[&[Create(Read)]], &[REMOTE_WRITE, REMOTE_TRUNCATE]));
+}
+
+#[test]
+fn an_open_after_chmod_never_returns_without_the_lock_call() {
+    let scenario = create_scenario(&[], &[&[Chmod, Open(Read)]], &[]);
+    assert_safe(scenario.clone());
+    let result = explore_scenario(&scenario.with_defects(&[Defect::SkipLockCall]), &INVARIANTS);
+    assert!(result.is_err_and(|counterexample| counterexample.invariant.is_none()));
+}
+
 // The model has found the following bugs.
+
+#[test]
+fn chmod_takes_the_lease_before_it_replaces_the_inflated_size() {
+    let scenario = Scenario {
+        disallowed_exception: Some(Exception::UnleasedForcedReply),
+        ..create_scenario(INFLATED_SIZE_HANDLES, &[&[Chmod]], &[REMOTE_WRITE])
+    };
+    assert_defect_is_found(&scenario, Defect::SkipLeaseBeforeChmod, Invariant::SizeIncludesReturnedChanges);
+}
+
+#[test]
+fn an_obsolete_inflation_does_not_reach_a_seek() {
+    assert_safe(create_scenario(INFLATED_SIZE_HANDLES, &[&[TRUNCATE, SeekToEnd]], &[]));
+}
 
 #[test]
 fn a_size_change_that_fails_after_its_commit_refreshes_the_size() {
@@ -259,7 +292,7 @@ fn a_size_change_that_fails_after_its_commit_refreshes_the_size() {
 
 #[test]
 fn an_obsolete_refresh_does_not_undo_an_inflation() {
-    let scenario = create_scenario(INFLATED_SIZE_HANDLES, &[&[Chmod]], &[]).with_fault(Fault::RequestFailure);
+    let scenario = create_scenario(&[Write, Write], &[&[Chmod]], &[]).with_fault(Fault::RequestFailure);
     assert_defect_is_found(&scenario, Defect::SkipInflationDisplacement, Invariant::IdleSizeIsCurrent);
 }
 
@@ -283,6 +316,28 @@ fn a_measurement_can_span_a_refresh_and_an_inflation() {
     );
 }
 
+#[test]
+fn a_remote_extension_between_two_truncates_raises_the_size() {
+    assert_safe(create_scenario(TRUE_SIZE_HANDLES, &[&[TRUNCATE, ALLOCATE]], &[REMOTE_WRITE]));
+}
+
+#[test]
+fn the_offsets_contain_a_raise_that_follows_a_truncate() {
+    assert_safe(create_scenario(TRUE_SIZE_HANDLES, &[&[TRUNCATE, APPEND]], &[REMOTE_WRITE]));
+}
+
+// The following bugs are open. Each test fails once its bug is fixed.
+
+/// The reply to `CREATE` takes no lock of the inode, and another forced reply ends the wait for its marker.
+#[test]
+fn create_of_an_open_file_can_undo_a_local_change() {
+    for (call, invariant) in
+        [(WRITE, Invariant::SizeIncludesReturnedChanges), (TRUNCATE, Invariant::IdleSizeIsCurrent)]
+    {
+        assert_violation(&create_scenario(TRUE_SIZE_HANDLES, &[&[call], &[Create(Read)]], &[]), invariant);
+    }
+}
+
 /// The measurement is no defence if the bounds are wrong, and a raise then gives the kernel the size in them.
 #[test]
 fn a_raise_before_the_measurement_can_hide_an_append_from_wrong_bounds() {
@@ -291,7 +346,6 @@ fn a_raise_before_the_measurement_can_hide_an_append_from_wrong_bounds() {
     assert_violation(&scenario.with_defects(&[Defect::AssumeExtension]), Invariant::AppendIsInspected);
 }
 
-/// It fails once such a case is fixed, so that its exception is removed.
 #[test]
 fn each_exception_is_reachable() {
     use Invariant::{BoundsContainSize, SizeExcludesTruncatedBytes, SizeIncludesReturnedChanges};
@@ -299,9 +353,22 @@ fn each_exception_is_reachable() {
     let create_inflated = |call| create_scenario(INFLATED_SIZE_HANDLES, &[&[call]], &[REMOTE_WRITE]);
     for (exception, scenario, invariant) in [
         (Exception::WriteBeforeEarlyRaise, create_true(WRITE, REMOTE_WRITE), SizeIncludesReturnedChanges),
-        (Exception::UnleasedForcedReply, create_inflated(Chmod), SizeIncludesReturnedChanges),
+        (
+            Exception::UnleasedForcedReply,
+            create_true(Chmod, REMOTE_WRITE).with_fault(Fault::LeaseLoss),
+            SizeIncludesReturnedChanges,
+        ),
         (Exception::TruncateBesideExtension, create_true(WRITE, REMOTE_TRUNCATE), SizeExcludesTruncatedBytes),
-        (Exception::ObsoleteRaise, create_true(TRUNCATE, REMOTE_WRITE), BoundsContainSize),
+        (
+            Exception::UnleasedTruncate,
+            create_true(WRITE, REMOTE_TRUNCATE).with_fault(Fault::LeaseLoss),
+            SizeExcludesTruncatedBytes,
+        ),
+        (
+            Exception::ObsoleteRaise,
+            create_true(EXTENDING_TRUNCATE, REMOTE_TRUNCATE).with_fault(Fault::WorkerReplacement),
+            SizeExcludesTruncatedBytes,
+        ),
         (
             Exception::DeferredExtension,
             create_true(TRUNCATE, REMOTE_WRITE).with_fault(Fault::WorkerReplacement),
@@ -323,16 +390,42 @@ fn each_exception_is_reachable() {
     }
 }
 
+// The following take minutes.
+
+fn assert_each_call_is_safe_with_fault(fault: Fault) {
+    for handles in [TRUE_SIZE_HANDLES, INFLATED_SIZE_HANDLES] {
+        for change in [REMOTE_WRITE, REMOTE_TRUNCATE] {
+            assert_each_call_is_safe(handles, SHORT_CALLS, &[change], Some(fault));
+        }
+    }
+}
+
 #[test]
 #[ignore = "takes minutes"]
-fn each_call_is_safe_with_each_fault() {
-    for fault in
-        [Fault::RequestFailure, Fault::NotificationFailure, Fault::LeaseLoss, Fault::WorkerReplacement]
-    {
-        for handles in [TRUE_SIZE_HANDLES, INFLATED_SIZE_HANDLES] {
-            for change in [REMOTE_WRITE, REMOTE_TRUNCATE] {
-                assert_each_call_is_safe(handles, SHORT_CALLS, &[change], Some(fault));
-            }
-        }
+fn each_call_is_safe_with_a_failed_request_or_notification() {
+    assert_each_call_is_safe_with_fault(Fault::RequestFailure);
+    assert_each_call_is_safe_with_fault(Fault::NotificationFailure);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn each_call_is_safe_with_a_lost_lease() {
+    assert_each_call_is_safe_with_fault(Fault::LeaseLoss);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn each_call_is_safe_with_a_replaced_worker() {
+    assert_each_call_is_safe_with_fault(Fault::WorkerReplacement);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn two_local_or_two_remote_changes_are_safe() {
+    assert_each_pair_is_safe(INFLATED_SIZE_HANDLES, SHORT_CALLS, &[]);
+    assert_each_pair_is_safe(TRUE_SIZE_HANDLES, SHORT_CALLS, &[REMOTE_WRITE]);
+    for handles in [TRUE_SIZE_HANDLES, INFLATED_SIZE_HANDLES] {
+        assert_each_call_is_safe(handles, SHORT_CALLS, &[REMOTE_TRUNCATE, REMOTE_WRITE], None);
+        assert_each_call_is_safe(handles, SHORT_CALLS, &[REMOTE_WRITE, REMOTE_TRUNCATE], None);
     }
 }

@@ -29,7 +29,6 @@ pub(super) enum UpdatePhase {
     WaitForRefreshCall { size: u64 },
     RecordRefresh { size: u64, cached_size: u64 },
     SendInflation,
-    RecordInflation { has_succeeded: bool },
     ReadMarker,
     RecordMarker { marker: u32 },
 }
@@ -128,14 +127,11 @@ impl System {
                 if has_ended { Idle } else { StartRefreshCall { size } }
             }
             SendInflation => {
-                self.inflate_size(scenario);
-                RecordInflation { has_succeeded: true }
-            }
-            RecordInflation { has_succeeded } => {
-                if has_succeeded && !self.state.keeps_lease_after_inflation() {
+                if self.state.has_update() {
+                    self.inflate_size(scenario);
                     self.release_lease();
+                    self.state.record_inflation(true);
                 }
-                self.state.record_inflation(has_succeeded);
                 Idle
             }
             ReadMarker | RecordMarker { .. } if !self.state.awaits_marker() => Idle,
@@ -181,9 +177,10 @@ impl System {
                 UpdatePhase::RecordRaise { size }
             }
             UpdatePhase::SendRaise { .. } => UpdatePhase::Idle,
-            UpdatePhase::SendInflation => {
+            UpdatePhase::SendInflation if self.state.has_update() => {
                 self.history.has_failed_change = true;
-                UpdatePhase::RecordInflation { has_succeeded: false }
+                self.state.record_inflation(false);
+                UpdatePhase::Idle
             }
             _ => return None,
         };
