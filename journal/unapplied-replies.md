@@ -89,10 +89,5 @@ No reply can be revoked, so these stay. By the source, none loses a synced write
 - A late store into a hole can land after another mount has truncated and extended the file, because a primary's list of overwrites has no truncates.
 - A store of the value that a stale page already has is not written, even if the program has read another mount's running write with `pread`.
 
-A model of the state machine has found these further orders. Each gives a mapping or `sendfile` a wrong end of file until the next update. None was run on a mount.
-
-- `chmod`, `utimensat` or `link` replaces an inflated size with the true one before the mount has its lease again, if the file has no pages and no `O_RDWR` handle.
-- A remote write below the end of a committed local extension sends no recall, and can return just before the early raise.
-- After a lost lease or a new worker, a remote extension is acknowledged during a local truncate or `fallocate`, while the kernel's size is too small.
-- An early raise can follow the refresh for a remote truncate, whose acknowledgement does not wait for the correction.
-- An append at the inflated size whose caller sleeps for 100 ms inflates the size again after the refresh, until the lock call.
+[The model of the size](kernel-size-model.md) has found [further brief cases](bugs/late_steps_give_brief_wrong_size.md), and [a lasting one for `CREATE`](bugs/create_of_open_file_undoes_size.md).
+It also shows [a limit of invariant 0](bugs/measurement_beside_raise_is_misread.md).

@@ -60,6 +60,12 @@ impl System {
             matches!(change, Some(RemoteChange::Truncate { .. })) && self.remote.phase != RemotePhase::Commit;
         let is_extending = self.callers.iter().any(Caller::is_extending)
             || self.state.update.is_some_and(|update| update.local_end > self.file_size);
+        if self.remote.phase == RemotePhase::ReturnWithoutRecall
+            && self.state.get_unapplied_end() > self.file_size
+            && scenario.allows_exception(Exception::UnleasedTruncate)
+        {
+            self.remote.max_size = u64::MAX;
+        }
         let has_obsolete_raise =
             !self.state.has_update() && matches!(self.update, UpdatePhase::RecordRaise { .. });
         if is_truncating && is_extending && scenario.allows_exception(Exception::TruncateBesideExtension)
@@ -105,11 +111,6 @@ impl System {
             }
             RemotePhase::Return => self.end_remote_change(scenario),
             RemotePhase::ReturnWithoutRecall => {
-                if self.state.get_unapplied_end() > self.file_size
-                    && scenario.allows_exception(Exception::UnleasedTruncate)
-                {
-                    self.remote.max_size = u64::MAX;
-                }
                 let has_forced_size = self.kernel.marker != 0 && self.kernel.size < INFLATED_SIZE;
                 if self.history.reader_count > 0
                     && (has_forced_size || self.callers.iter().any(Caller::may_get_forced_size))

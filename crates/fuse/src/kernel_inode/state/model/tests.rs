@@ -330,12 +330,17 @@ fn the_offsets_contain_a_raise_that_follows_a_truncate() {
 
 /// The reply to `CREATE` takes no lock of the inode, and another forced reply ends the wait for its marker.
 #[test]
-fn create_of_an_open_file_can_undo_a_local_change() {
-    for (call, invariant) in
-        [(WRITE, Invariant::SizeIncludesReturnedChanges), (TRUNCATE, Invariant::IdleSizeIsCurrent)]
-    {
-        assert_violation(&create_scenario(TRUE_SIZE_HANDLES, &[&[call], &[Create(Read)]], &[]), invariant);
-    }
+#[should_panic(expected = "Some(IdleSizeIsCurrent) is violated")]
+fn create_of_an_open_file_undoes_no_truncate() {
+    let scenario = create_scenario(TRUE_SIZE_HANDLES, &[&[TRUNCATE], &[Create(Read)]], &[]);
+    assert_invariants_hold(&scenario, &[Invariant::IdleSizeIsCurrent]);
+}
+
+#[test]
+#[should_panic(expected = "Some(SizeIncludesReturnedChanges) is violated")]
+fn a_remote_write_within_a_running_extension_is_visible() {
+    let scenario = create_scenario(TRUE_SIZE_HANDLES, &[&[WRITE]], &[REMOTE_WRITE]);
+    assert_safe(Scenario { disallowed_exception: Some(Exception::WriteBeforeEarlyRaise), ..scenario });
 }
 
 /// The measurement is no defence if the bounds are wrong, and a raise then gives the kernel the size in them.
@@ -352,7 +357,6 @@ fn each_exception_is_reachable() {
     let create_true = |call, change| create_scenario(TRUE_SIZE_HANDLES, &[&[call]], &[change]);
     let create_inflated = |call| create_scenario(INFLATED_SIZE_HANDLES, &[&[call]], &[REMOTE_WRITE]);
     for (exception, scenario, invariant) in [
-        (Exception::WriteBeforeEarlyRaise, create_true(WRITE, REMOTE_WRITE), SizeIncludesReturnedChanges),
         (
             Exception::UnleasedForcedReply,
             create_true(Chmod, REMOTE_WRITE).with_fault(Fault::LeaseLoss),
