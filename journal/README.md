@@ -106,6 +106,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The kernel's size and pages](kernel-cache.md)
 - [Calls that end at the kernel's size](kernel-size.md)
 - [Replies that the kernel has not applied yet](unapplied-replies.md)
+- [An exhaustive model of the kernel's size](kernel-size-model.md)
 - [Page leases](page-leases.md)
 - [Page reads that wait for the size](parked-reads.md)
 - [A stopped coordinator](stopped-coordinator.md)
