@@ -24,7 +24,7 @@ With the second attempt, 632 of 3,159 did. Each ran once, without a control on a
 is answered at the old size, because `record_end_of_file` does not mark that size as too large. The kernel can also zero a page that is already in the pipe.
 
 **Fix.** A short read that ends before a size which the file has had proves a truncate. It marks the kernel's size as unknown, as a lost lease does, and every step of an
-update already gives way to that state. An extension drops the last page after it is recorded. Where the read cannot wait, `sendfile` gets `EINVAL`, which is now `EAGAIN`.
+update already gives way to that state. An extension drops the last page after it is recorded. Where the read cannot wait, `sendfile` gets `EINVAL`, which is now `EINTR`.
 
 The first version was still wrong in 2 to 4 of 320 rounds beside a second `sendfile` thread, on overloaded CPUs. These were closed one after another:
 

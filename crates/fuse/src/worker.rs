@@ -119,6 +119,7 @@ impl Worker {
         // The records must outlive this process even if it ends with an error.
         std::mem::forget(file_system.clone());
         store.finish_recovery();
+        file_system.record_worker();
         if predecessor == Predecessor::Resent {
             // This must precede the first read, whose request would be resent too.
             notifier.resend()?;

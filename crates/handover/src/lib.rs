@@ -50,6 +50,7 @@ pub enum RecordKind {
     UnappliedReply = 24,
     ExposedBytes = 25,
     ThreadLookups = 30,
+    LastWorker = 26,
 }
 
 /// A value that a [`Record`] can hold. Its encoding has at most [`MAX_RECORD_SIZE`] bytes.

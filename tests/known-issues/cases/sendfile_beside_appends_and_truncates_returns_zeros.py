@@ -4,7 +4,6 @@ Steps, for each of 6 files: processes on mount 0 repeat appends without a zero, 
 (--control: fstat). Expected: no copy has a zero.
 """
 
-import errno
 import os
 import random
 import time
@@ -18,12 +17,7 @@ OPERATIONS = ["append", "sendfile", "sendfile", "truncate"]
 
 def has_zeros(descriptor, output):
     os.lseek(output, 0, os.SEEK_SET)
-    try:
-        return 0 in os.pread(output, os.sendfile(output, descriptor, 0, MIB), 0)
-    except OSError as error:
-        if error.errno != errno.EAGAIN:
-            raise
-        return False
+    return 0 in os.pread(output, os.sendfile(output, descriptor, 0, MIB), 0)
 
 
 def count_wrong_copies(_connection, path, operation, deadline):

@@ -38,19 +38,9 @@ impl KernelInode {
     }
 
     pub(super) async fn run_early_raise(self: &Arc<Self>, raise: EarlyRaise) {
-        let is_done = self.change_state(|state| {
-            // No page is locked then, and no open can return while the state is.
-            let cannot_block = !state.has_readable_handles();
-            if cannot_block {
-                let result = self.context.connection.raise_and_drop_page(self.file, raise.size);
-                state.end_early_raise(raise, self.check_raise(raise, result));
-            }
-            cannot_block
-        });
-        if !is_done {
-            // The task ends the raise even if this request is interrupted.
-            _ = tokio::spawn(self.clone().raise_beside_pages(raise)).await;
-        }
+        // The task ends the raise even if this request is interrupted. The notification can block whatever the handles
+        // are, because `posix_fadvise` reads pages through a write-only one too.
+        _ = tokio::spawn(self.clone().raise_beside_pages(raise)).await;
     }
 
     fn check_raise(&self, EarlyRaise { size, .. }: EarlyRaise, result: io::Result<()>) -> bool {

@@ -94,6 +94,12 @@ impl KernelInode {
         }
     }
 
+    /// Queues a lock call behind the running punch, and so ahead of the later holders of that lock that give no evidence.
+    /// A page read cannot wait for those.
+    pub(crate) fn request_early_evidence(self: &Arc<Self>) {
+        self.change_state(CacheState::request_inode_lock);
+    }
+
     /// Precedes the addition of a handle.
     pub(crate) async fn wait_for_forced_reply(self: &Arc<Self>) {
         self.wait_for_evidence(CacheState::delays_first_handle).await;

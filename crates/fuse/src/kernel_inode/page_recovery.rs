@@ -74,6 +74,7 @@ impl PersistentPageState {
 pub(crate) fn restore_pages(
     store: &Store,
     inodes: &FxHashMap<FileId, Arc<KernelInode>>,
+    keeps_exposed_bytes: bool,
 ) -> Result<(), StoreError> {
     for (record, value) in store.take_records::<PageState>()? {
         let Some(inode) = inodes.get(&value.file) else { continue };
@@ -93,7 +94,7 @@ pub(crate) fn restore_pages(
         }
     }
     for (record, (file, offset)) in store.take_record_prefixes::<ExposedBytes, (FileId, u64)>()? {
-        if let Some(inode) = inodes.get(&file) {
+        if let Some(inode) = inodes.get(&file).filter(|_| keeps_exposed_bytes) {
             inode.pages.lock().exposed_pages.restore_record(offset, record);
         }
     }

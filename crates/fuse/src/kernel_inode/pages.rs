@@ -210,7 +210,11 @@ impl KernelInode {
             result = self.fetch_pages(caller, &handle.file, range.clone()) => result?,
             result = self.read_last_page(&range) => result?,
         };
-        let condition = self.change_state(|state| state.prepare_fill(offset..offset + data.len() as u64));
+        let condition = self.change_state(|state| {
+            let mut condition = state.prepare_fill(offset..offset + data.len() as u64);
+            condition.exposed_offsets.retain(|offset| state.may_send_zeros_after(*offset));
+            condition
+        });
         if let Some(zeroed) = condition.zeroed_range {
             let mut zeroed_data = data.to_vec();
             zeroed_data[(zeroed.start - offset) as usize..(zeroed.end - offset) as usize].fill(0);

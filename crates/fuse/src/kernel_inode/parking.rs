@@ -55,8 +55,9 @@ impl KernelInode {
 /// Decides on a read that has found only `data_length` bytes of `range`, and cannot wait for the true size.
 pub(super) async fn check_short_read(caller: Thread, range: Range<u64>, data_length: usize) -> Result<()> {
     // The kernel hides the failure of a read-ahead, and reads the page again. A mapping expects zeros in the last page
-    // and a fault after it, but `sendfile` would copy those zeros. A repetition of that call succeeds.
+    // and a fault after it, but `sendfile` would copy those zeros. Programs repeat that call after `EINTR`, and take `EAGAIN`
+    // for a full socket.
     let is_read_ahead = range.end - range.start > rustix::param::page_size() as u64;
     let must_fail = is_read_ahead || data_length == 0 || caller.is_in_splice().await != Some(false);
-    if must_fail { Err(Errno::EAGAIN) } else { Ok(()) }
+    if must_fail { Err(Errno::EINTR) } else { Ok(()) }
 }

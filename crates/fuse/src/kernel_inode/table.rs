@@ -7,6 +7,7 @@ use stripefs_client::{Attributes, FileId};
 
 use super::state::{Bounds, CacheState};
 use super::{Context, KernelInode};
+use crate::inspection::Thread;
 
 const CLOSED_FILE_COUNT: usize = 4096;
 
@@ -21,8 +22,10 @@ struct ClosedFile {
 
 pub(crate) struct InodeTable {
     open_inodes: FxHashMap<FileId, Weak<KernelInode>>,
-    /// The inodes whose latest forced reply may be unapplied. The kernel's `FORGET` bounds their number.
+    /// The inodes whose latest forced reply may be unapplied.
     retained_inodes: FxHashMap<FileId, Arc<KernelInode>>,
+    /// The file of each thread's latest forced reply.
+    answered_files: FxHashMap<u32, FileId>,
     /// Indexed by file ID. The kernel requests a file's attributes just before it opens the file, so an open
     /// rarely has to ask the kernel for its size.
     closed_files: Vec<Option<ClosedFile>>,
@@ -33,6 +36,7 @@ impl Default for InodeTable {
         Self {
             open_inodes: FxHashMap::default(),
             retained_inodes: FxHashMap::default(),
+            answered_files: FxHashMap::default(),
             closed_files: vec![None; CLOSED_FILE_COUNT],
         }
     }
@@ -64,6 +68,26 @@ impl InodeTable {
     /// Follows the record of a forced reply.
     pub(crate) fn retain_inode(&mut self, inode: Arc<KernelInode>) {
         self.retained_inodes.insert(inode.file, inode);
+    }
+
+    /// Follows [`Self::retain_inode`]. The kernel can keep an inode for long, so this releases the file of the thread's
+    /// previous call, and those of the threads that have exited.
+    pub(crate) fn record_forced_call(&mut self, thread_id: u32, file: FileId) {
+        let mut returned_calls = Vec::new();
+        // This takes constant time per insertion.
+        if self.answered_files.len() == self.answered_files.capacity() {
+            returned_calls
+                .extend(self.answered_files.extract_if(|thread_id, _| Thread(*thread_id).has_exited()));
+            self.answered_files.reserve(self.answered_files.len());
+        }
+        returned_calls
+            .extend(self.answered_files.insert(thread_id, file).map(|old_file| (thread_id, old_file)));
+        for (thread_id, old_file) in returned_calls.into_iter().filter(|(_, old_file)| *old_file != file) {
+            if let Some(inode) = self.retained_inodes.get(&old_file) {
+                inode.record_request(thread_id);
+            }
+            self.release_inode(old_file);
+        }
     }
 
     /// Follows a `FORGET` or a release of `file`.

@@ -192,6 +192,7 @@ impl FileSystem {
             mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE);
         if punches {
             request.begin_punch(range.clone());
+            open_file.inode.request_early_evidence();
         }
         let change_range = async {
             if !mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {

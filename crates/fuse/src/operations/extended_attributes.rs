@@ -13,6 +13,7 @@ use super::privileges::CAPABILITIES_ATTRIBUTE;
 use super::{FileSystem, Result};
 use crate::control::{self, FileIdentity, VirtualAttribute};
 use crate::convert::to_errno;
+use crate::kernel_inode::LockHolder;
 use crate::request::Caller;
 
 const MAX_REFUSAL_COUNT: usize = 1024;
@@ -119,6 +120,13 @@ impl FileSystem {
         name: &[u8],
         change: ExtendedAttributeChange,
     ) -> Result<()> {
+        // The kernel also removes the capabilities under a shared lock.
+        if !matches!(change, ExtendedAttributeChange::Remove)
+            && let Some(inode) = self.find_inode(file)
+        {
+            // A lock call would wait behind each of these requests.
+            drop(inode.begin_locked_request(LockHolder::Other, caller.to_call()));
+        }
         let user = &caller.get_user();
         let result = match (VirtualAttribute::parse(name), change) {
             (Some(VirtualAttribute::Striping { page_index: 0 }), ExtendedAttributeChange::Set(value)) => {

@@ -186,6 +186,7 @@ impl FileSystem {
         inodes.record_attributes(&Attributes { access_time, ..attributes.clone() });
         if attributes.kind == FileKind::Regular {
             inodes.retain_inode(inode);
+            inodes.record_forced_call(caller.thread_id, attributes.file);
         }
         Ok(to_fuse_attributes(&attributes))
     }

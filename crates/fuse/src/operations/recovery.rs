@@ -3,8 +3,9 @@
 use std::sync::atomic::Ordering;
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use stripefs_client::File;
-use stripefs_handover::StoreError;
+use stripefs_handover::{Persistent, RecordKind, Store, StoreError};
 
 use super::FileSystem;
 use super::directory::DirectoryRecord;
@@ -12,9 +13,33 @@ use crate::handles::FileRecord;
 use crate::kernel_inode::{AppendRecord, ReplyRecord, restore_pages};
 use crate::ring_position::PositionRecord;
 
+/// The latest worker that has maintained the records of replies and of exposed bytes.
+#[derive(Serialize, Deserialize)]
+struct LastWorker {
+    /// The number of workers before it.
+    index: u64,
+}
+
+impl Persistent for LastWorker {
+    const KIND: RecordKind = RecordKind::LastWorker;
+}
+
+/// Returns false if a worker of 0.5.0 has run since, which neither updates nor deletes those records.
+fn are_records_maintained(store: &Store) -> Result<bool, StoreError> {
+    let index = store.get_header().worker_count.load(Ordering::SeqCst);
+    Ok(store.take_records::<LastWorker>()?.iter().any(|(_, worker)| worker.index + 1 >= index))
+}
+
 impl FileSystem {
+    /// Follows the deletion of the outdated records, which a successor would otherwise trust.
+    pub(crate) fn record_worker(&self) {
+        let index = self.store.get_header().worker_count.load(Ordering::SeqCst) - 1;
+        std::mem::forget(self.store.insert(&LastWorker { index }));
+    }
+
     /// Must precede the first request.
     pub(crate) fn restore_handles(&self) -> Result<(), StoreError> {
+        let is_maintained = are_records_maintained(&self.store)?;
         let file_records = self.store.take_records::<FileRecord>()?;
         let directory_records = self.store.take_records::<DirectoryRecord>()?;
         let files = self.client.recover_state(&self.store)?.into_iter();
@@ -26,7 +51,7 @@ impl FileSystem {
         for file in files.values().map(File::get_id) {
             inodes.entry(file).or_insert_with(|| self.acquire_inode(file));
         }
-        restore_pages(&self.store, &inodes)?;
+        restore_pages(&self.store, &inodes, is_maintained)?;
         let file_handles = FxHashMap::from_iter(files.values().map(|file| (file.get_id(), file)));
         file_handles.into_iter().for_each(|(id, file)| inodes[&id].resume_recalls(file));
         for (record, value) in self.store.take_records::<AppendRecord>()? {
@@ -35,7 +60,8 @@ impl FileSystem {
             }
         }
         let mut answered_files = Vec::new();
-        for (record, value) in self.store.take_records::<ReplyRecord>()? {
+        for (record, value) in self.store.take_records::<ReplyRecord>()?.into_iter().filter(|_| is_maintained)
+        {
             let inode = self.acquire_inode(value.file);
             inode.restore_reply(record, value);
             self.inodes.lock().retain_inode(inode);
@@ -78,6 +104,22 @@ mod tests {
     use crate::kernel_inode::{DeferredFailure, DeferredPage, ExposedBytes, PageCopy, PageState};
 
     #[test]
+    fn records_are_discarded_if_a_worker_has_not_maintained_them() {
+        use std::os::fd::AsFd;
+
+        use stripefs_handover::SharedMemory;
+        for (worker_count, is_maintained) in [(1, true), (2, false)] {
+            let memory = SharedMemory::create().unwrap();
+            let open_memory = || SharedMemory::open(memory.as_fd().try_clone_to_owned().unwrap()).unwrap();
+            let old_store = Store::recover(open_memory()).unwrap();
+            std::mem::forget(old_store.insert(&LastWorker { index: 0 }));
+            memory.get_header().worker_count.store(worker_count, Ordering::SeqCst);
+            let store = Store::recover(open_memory()).unwrap();
+            assert_eq!(are_records_maintained(&store).unwrap(), is_maintained);
+        }
+    }
+
+    #[test]
     fn records_keep_their_encoding() {
         stripefs_schema::Schema::default()
             .add_root::<FileRecord>("OpenFile")
@@ -94,6 +136,7 @@ mod tests {
             .add_root::<ReplyRecord>("UnappliedReply")
             .add_root::<ExposedBytes>("ExposedBytes")
             .add_root::<super::super::recent_lookups::ThreadLookups>("ThreadLookups")
+            .add_root::<LastWorker>("LastWorker")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/handover.schema"));
     }
 }

@@ -20,6 +20,7 @@ use crate::mappings::PAGE_SIZE;
 use crate::support::*;
 use crate::system_calls::*;
 use crate::threads::ChildProcess;
+use crate::workers::MOUNT;
 
 /// Most replies are sent by then. A slower one gives the same results.
 const REPLY_DELAY: Duration = Duration::from_millis(150);
@@ -212,4 +213,45 @@ fn allocation_respects_the_file_size_limit_if_the_size_is_inflated() {
     let mut is_refused = [0];
     std::io::Read::read_exact(&mut reader, &mut is_refused).unwrap();
     assert_eq!((is_refused, file.metadata().unwrap().len()), ([1], 0));
+}
+
+#[test]
+fn read_ahead_through_a_write_only_descriptor_blocks_no_append() {
+    let cluster = start_cluster(1);
+    let (file, worker_id) =
+        (open_for_appending(&cluster.get_path(0, "file")), cluster.get_worker_id(MOUNT).unwrap());
+    let append_records = || {
+        for _ in 0..500 {
+            (&file).write_all(&[1; 100]).unwrap();
+            assert_eq!(cluster.get_worker_id(MOUNT).unwrap(), worker_id);
+        }
+    };
+    crate::mappings::run_beside(|| fadvise(&file, 0, None, Advice::WillNeed).unwrap(), append_records);
+}
+
+/// The rename holds the inode lock while it waits for a paused mount that has cached the directory.
+#[test]
+fn mapping_has_a_remote_write_after_a_punch_during_a_slow_rename() {
+    let cluster = start_cluster(3);
+    std::fs::create_dir(cluster.get_path(0, "target")).unwrap();
+    let [local, remote] = [0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
+    local.write_all_at(&[1; 4], 0).unwrap();
+    let mapping = Mapping::new(&local, PAGE_SIZE);
+    fallocate(&local, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, 2).unwrap();
+    remote.write_all_at(&[2], 0).unwrap();
+    for _ in 0..10 {
+        assert!(!cluster.get_path(2, "target/file").exists());
+        assert_eq!(std::fs::read_dir(cluster.get_path(2, "target")).unwrap().count(), 0);
+        std::thread::sleep(REPLY_DELAY / 3);
+    }
+    cluster.pause_node(NodeName::for_mount(2)).unwrap();
+    let byte = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::fs::rename(cluster.get_path(0, "file"), cluster.get_path(0, "target/file")).unwrap()
+        });
+        std::thread::sleep(REPLY_DELAY);
+        mapping.load_byte(0)
+    });
+    cluster.resume_node(NodeName::for_mount(2)).unwrap();
+    assert_eq!(byte, 2);
 }

@@ -173,19 +173,19 @@ fn check_stat_beside_blocked_page_read(size: usize) {
     assert_eq!((stat.join().unwrap(), reader.join().unwrap()), (expected, b"data"[..size].to_vec()));
 }
 
-/// Returns what `sendfile` copies up to the end of the file, or `None` after `EAGAIN`, with which the mount refuses to end a file early.
+/// Returns what `sendfile` copies up to the end of the file, or `None` after `EINTR`, with which the mount refuses to end a file early.
 fn try_sendfile(file: &File) -> Option<Vec<u8>> {
     let (copy, mut offset) = (tempfile::tempfile().unwrap(), 0);
     loop {
         match rustix::fs::sendfile(&copy, file, Some(&mut offset), MIB) {
-            Err(rustix::io::Errno::AGAIN) => return None,
+            Err(rustix::io::Errno::INTR) => return None,
             Ok(0) => return Some(read_content(&copy)),
             result => _ = result.unwrap(),
         }
     }
 }
 
-/// Like [`try_sendfile`] for a file that no call changes any more, so that `EAGAIN` must end.
+/// Like [`try_sendfile`] for a file that no call changes any more, so that `EINTR` must end.
 fn wait_for_sendfile(file: &File) -> Vec<u8> {
     let mut copy = None;
     wait_until("sendfile succeeds", || {

@@ -165,7 +165,7 @@ impl CacheState {
     /// An overtaken extension would show the zeros in the last page as content. But acknowledgements are cumulative,
     /// and the lock call waits for a running write, which may be waiting for the mount that sends the recall.
     pub(crate) fn can_acknowledge(&self, version: Version) -> bool {
-        let awaits_extension = self.users.has_readable_handles()
+        let awaits_extension = (self.has_readable_handles() || self.has_pages())
             && self.writes.is_empty()
             && self
                 .unapplied_extension

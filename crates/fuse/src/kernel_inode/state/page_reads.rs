@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use super::{CacheState, LOCK_TIMEOUT, PARK_TIMEOUT};
+use super::{CacheState, LOCK_TIMEOUT, PARK_TIMEOUT, ReplyKind};
 
 /// Why a parked read continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -119,6 +119,19 @@ impl CacheState {
         }
         (self.find_blocking_size_change()?.max(park_time) + PARK_TIMEOUT <= now)
             .then_some(Release::BlockedCaller)
+    }
+
+    /// Returns whether a write-back may have the kernel's zeros after `offset`, which a fill has found exposed.
+    ///
+    /// A program's zeros there would not count either. So a forced reply justifies that only if the size was changed
+    /// beside it, and a truncate only until a refresh, which the kernel accepts once its caller has returned.
+    pub(crate) fn may_send_zeros_after(&self, offset: u64) -> bool {
+        let is_pending = |is_truncate: bool| !is_truncate || self.may_be_inflated();
+        self.truncations.iter().any(|(_, size)| *size == offset)
+            || self.unapplied_reply.is_some_and(|reply| {
+                reply.is_overtaken
+                    && matches!(reply.kind, ReplyKind::Forced { is_truncate, .. } if is_pending(is_truncate))
+            })
     }
 
     /// Makes the mount take the inode lock, which proves that the calls with a reply have returned.

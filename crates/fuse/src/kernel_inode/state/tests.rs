@@ -594,3 +594,20 @@ fn measured_size_falls_to_each_size_that_leaves_the_mount() {
         assert!(!state.is_below_measured_size(4));
     }
 }
+
+#[test]
+fn stores_of_zeros_count_after_a_refresh_has_followed_a_truncate() {
+    for has_lost_lease in [false, true] {
+        let mut driver = Driver::open(HandleUse::Write, 4);
+        driver.state.add_lock_holder(LockHolder::Truncate, CALL.request_id);
+        driver.reply_to_truncate(2);
+        if has_lost_lease {
+            assert!(driver.state.begin_unleased_period(true, driver.now));
+            assert!(driver.state.may_send_zeros_after(2));
+        }
+        driver.change_remotely(8);
+        driver.state.record_marker(Some(CALL.get_marker()));
+        assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+        assert!(driver.state.has_forced_reply() && !driver.state.may_send_zeros_after(2));
+    }
+}
