@@ -1,7 +1,7 @@
 # Replies that the kernel has not applied yet
 
 **Decision.** The mount changes the kernel's size itself before a reply, and keeps each reply that can still change the size or a page until it has evidence that the caller has run.
-A timer only chooses when to retry, or when to take a path that is slower or can fail with `EAGAIN`. The decisions are synchronous methods of `CacheState` in `crates/fuse/src/kernel_inode/state`.
+A timer only chooses when to retry, or when to take a path that is slower or can fail with `EINTR`. The decisions are synchronous methods of `CacheState` in `crates/fuse/src/kernel_inode/state`.
 
 **Problem.** Independent testers (models) found 21 bugs with one cause, and ten lost synced data. The kernel applies a reply on the caller's thread, when that wakes. The mount recorded the effect
 before the reply, forgot the reply of a closed file, or stopped waiting after 100 ms. Two rounds of single fixes had not converged.
@@ -31,6 +31,7 @@ This is from the source of Linux 6.12.124. The runs were on 7.3, whose source wa
 
 The kernel assigns a write's ID under the inode lock, unless its queue of 8,192 background requests fills at that instant. Only then can an earlier asynchronous write pass for evidence.
 A mount that cannot call itself has neither the lock call nor the marker. It continues after 100 ms, and corrects the size at the next evidence.
+So does an update after one lease if the marker [may be lost](bugs/repeated_upgrade_hangs_file.md).
 
 ## Invariants
 
@@ -40,7 +41,7 @@ A mount that cannot call itself has neither the lock call nor the marker. It con
 | 1 | The bounds contain the kernel's size, whichever steps run or are skipped. | `extensions`: a reply only widens them. Unless the size is inflated, a notification raises it after each extending commit, and only its end raises the lower bound. |
 | 2 | No recall is acknowledged, no open returns and no size is changed while a reply could undo it. | `replies`: an update waits for the marker. It lowers or raises by a refresh while a truncate may be discarding pages, because the kernel refuses that until the end. The record outlives the last handle and the worker. A truncate's recall waits for an overtaken write while no other is running. |
 | 3 | The kernel's zeros never count as stores, and the mount drops their page. | A punched range is filled with zeros until the evidence, and its recalls wait. Bytes after a size that may rise are kept in a persistent record, and replace zeros in a write-back. A truncate drops the pages from its requested size on. |
-| 4 | A page read never waits without end for a step that can lock its page. | A read has one park time, after which `splice` gets `EAGAIN`. A refresh's calls keep their last page until they return, and changes wait for that. A truncate to the same size waits for no recall of pages. |
+| 4 | A page read never waits without end for a step that can lock its page. | A read has one park time, after which `splice` gets `EINTR`. A refresh's calls keep their last page until they return, and changes wait for that. A truncate to the same size waits for no recall of pages. |
 | 5 | A call that succeeds because it has observed a size publishes that size. | `publish_observed_size` |
 
 ## Options
@@ -56,7 +57,8 @@ A mount that cannot call itself has neither the lock call nor the marker. It con
 | Take `FORGET` as evidence | Rejected. The kernel queues it apart from the requests, and also sends it for an inode that it keeps. |
 | Inspect the flags of each write above the measured size | Rejected. The thread of an asynchronous overwrite may be in a later append, and a polling thread delays the inspection. |
 | Measure only under the exclusive lock | Rejected. That lock call would stop all writers of the file behind one write to an unreachable object. A synchronous write holds the lock during its own measurement. |
-| `EINTR` for a refused `splice` | Not chosen. More programs repeat it, but the guarantees name `EAGAIN` as the retryable error. |
+| `EAGAIN` for a refused `splice` | [Built, and replaced by `EINTR`](bugs/copy_by_sendfile_fails_with_eagain.md). |
+| An inline raise if no handle is readable | [Built, and removed](bugs/readahead_on_write_only_file_hangs_mount.md). It had saved about 120 µs of CPU time for each extension. |
 
 **A wrong guess.** The first version marked a write as overtaken only at the end of the refresh. A unit test showed that its evidence can arrive between the refresh's `statx` and that end.
 
@@ -67,14 +69,14 @@ The first build has only invariant 0, and the second also has unrelated changes.
 
 | Load | CPU time before | After | Duration before | After |
 |---|--:|--:|--:|--:|
-| One writer extends by 4 KiB, `O_WRONLY` | 220 to 240 | 280 to 320 | 666 to 757 | 753 to 957 |
-| The same with `O_RDWR`, so the raise needs a thread | 240 to 270 | 397 to 450 | 684 to 817 | 926 to 1,230 |
+| One writer extends by 4 KiB, with the removed inline raise | 220 to 240 | 280 to 320 | 666 to 757 | 753 to 957 |
+| The same with the raise on a thread, as now | 240 to 270 | 397 to 450 | 684 to 817 | 926 to 1,230 |
 | One writer extends by 1 MiB, `O_RDWR` | 1,600 to 1,867 | 2,000 to 2,133 | 5,252 to 6,691 | 5,974 to 6,918 |
 | Eight ranks write 47,008 bytes to one file, which needs no raise | 193 to 208 | 212 to 240 | 292 to 403 | 337 to 452 |
 | `chmod` of a closed file | 270 to 290 | 320 to 340 | 1,992 to 2,091 | 1,840 to 3,281 |
 
 Invariant 0 costs one call of the mount on itself for the first overwrite after an open or an inflation, and for each overwrite of bytes that were added since the last measurement.
-The handover store has two new kinds of record, which a worker of 0.5.0 ignores.
+The handover store has three new kinds of record, which a worker of 0.5.0 ignores.
 
 ## What remains
 
@@ -82,7 +84,7 @@ No reply can be revoked, so these stay. By the source, none loses a synced write
 
 - A forced reply that is applied after the lease has ended lowers the size until the next refresh: a brief false end of file, or `SIGBUS`.
 - A truncate that is acknowledged beside a running local write lets the reply of a write expose the zeros of a last page to `sendfile`, until the evidence.
-- A remote write that returns during an overlapping local punch can show as zeros until the punch's evidence. Its recall waits 100 ms for a punch without a reply, so this needs a slower one.
+- A remote write that returns during an overlapping local punch can show as zeros until the punch's evidence. Its recall waits 100 ms for a punch without a reply, so this needs a slower one, or [a `rename` that delays its lock call](bugs/rename_delays_evidence_of_punch.md).
 - If a refresh outlasts its lease without its last page, because that fetch has failed or the worker gets no CPU, its call can discard a store that follows the next update at once.
 - The first open of a file whose slot was evicted trusts the latest replies. Only one older reply can be applied after them, and an open has both a lookup and a permission check, so that needs a displacement too. Invariant 0 covers the appends.
 - The reply to `CREATE` is not persistent, and a worker of 0.5.0 leaves no record. The next worker corrects the size after its lock call.

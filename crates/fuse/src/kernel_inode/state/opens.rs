@@ -34,6 +34,7 @@ impl CacheState {
             self.update = None;
             self.request_update();
         }
+        self.unapplied_reply.iter_mut().for_each(|reply| reply.may_lack_marker = true);
         self.creation = Some(Creation { call, size, time: now, is_overtaken });
         self.record_sent_size(size);
         self.widen_size(size);

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use stripefs_client::FileId;
 use stripefs_handover::{Persistent, RecordKind};
 use stripefs_layout::intersect_ranges;
+use stripefs_protocol::timing::PAGE_LEASE_DURATION;
 
 use super::{Bounds, CacheState, Permissions, Step, Version};
 
@@ -70,6 +71,8 @@ pub(super) struct UnappliedReply {
     pub(super) is_overtaken: bool,
     /// The mount cannot call itself, so nothing waits for the evidence.
     is_unconfirmable: bool,
+    /// Another reply may have replaced the marker, or the previous worker may not have sent this one.
+    pub(super) may_lack_marker: bool,
     /// A read has filled a page that the caller may yet change.
     has_fill: bool,
 }
@@ -136,6 +139,7 @@ impl CacheState {
             is_size_applied: false,
             is_overtaken: false,
             is_unconfirmable: false,
+            may_lack_marker: false,
             has_fill: false,
         });
     }
@@ -174,6 +178,7 @@ impl CacheState {
     pub(crate) fn restore_reply(&mut self, record: ReplyRecord, now: Instant) {
         self.record_reply(record.kind, record.call, now);
         if let Some(reply) = &mut self.unapplied_reply {
+            reply.may_lack_marker = true;
             (reply.is_size_applied, reply.is_overtaken, reply.has_fill) =
                 (record.is_size_applied, true, true);
         }
@@ -298,6 +303,16 @@ impl CacheState {
 
     /// Returns a wait if a forced reply could undo an update.
     pub(super) fn wait_for_forced_size(&mut self, now: Instant) -> Option<Step> {
+        // The lock call can wait behind a caller that waits for this update, so nothing else would end that cycle.
+        let is_marker_lost =
+            |reply: UnappliedReply| reply.may_lack_marker && reply.time + PAGE_LEASE_DURATION <= now;
+        if self
+            .get_awaited_reply()
+            .is_some_and(|reply| reply.find_pending_size().is_some() && is_marker_lost(reply))
+        {
+            self.abandon_reply();
+            self.needs_lock = true;
+        }
         let reply = self.get_awaited_reply()?;
         self.needs_lock |= reply.is_overtaken || matches!(reply.kind, ReplyKind::Forced { .. });
         reply.find_pending_size().map(|_| choose_confirmation_step(reply.time, now))

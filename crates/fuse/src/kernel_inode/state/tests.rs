@@ -611,3 +611,18 @@ fn stores_of_zeros_count_after_a_refresh_has_followed_a_truncate() {
         assert!(driver.state.has_forced_reply() && !driver.state.may_send_zeros_after(2));
     }
 }
+
+#[test]
+fn next_worker_waits_only_one_lease_for_a_marker_that_may_never_have_been_sent() {
+    let mut old_driver = Driver::open(HandleUse::Write, 4);
+    old_driver.state.add_lock_holder(LockHolder::Truncate, CALL.request_id);
+    old_driver.reply_to_truncate(4);
+    let mut driver = Driver::new(CacheState::new(None, None), 4);
+    driver.state.restore_reply(old_driver.state.get_reply_record(FileId(2)).unwrap(), driver.now);
+    driver.state.forget_kernel_state(driver.now);
+    driver.state.add_handle(HandleUse::Write, WRITER);
+    assert_eq!(driver.run_steps(), []);
+    driver.now += stripefs_protocol::timing::PAGE_LEASE_DURATION;
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+    assert_eq!(driver.pass_inode_lock(), [Step::Query, Step::Refresh]);
+}
