@@ -30,7 +30,18 @@ const BATCH_SIZE: usize = 256;
 const MAX_QUEUED_MIGRATION_COUNT: u64 = 4096;
 
 /// The leader checks this outside apply, because earlier releases have stored such rules.
-fn check_name_pattern(rule: &PolicyRule) -> Result<()> {
+fn check_conditions(rule: &PolicyRule) -> Result<()> {
+    // 0.5.0 has stored `--size 1G` as `find` reads it, rounded up.
+    if let Some(size) =
+        rule.size.as_ref().filter(|size| *size.start() == 1 && (2..u64::MAX).contains(size.end()))
+        && rule.action == PolicyAction::Purge
+    {
+        let reason = format!(
+            "its size selects every file of up to {} bytes; add it again with + or - before the size",
+            size.end()
+        );
+        return Err(MetadataError::InvalidRequest(reason).into());
+    }
     let result = rule.name_pattern.as_ref().map_or(Ok(()), |pattern| check_pattern(&pattern.0));
     Ok(result.map_err(|error| MetadataError::InvalidRequest(format!("invalid name pattern: {error}")))?)
 }
@@ -39,7 +50,7 @@ impl Leader {
     /// Commits `change`, which adds or removes a policy.
     pub async fn change_policies(&self, change: Change) -> Result<()> {
         if let Change::AddPolicy(request) = &change {
-            check_name_pattern(&request.rule)?;
+            check_conditions(&request.rule)?;
         }
         let _guard = self.access_times.resolution_lock.lock().await;
         // A new rule relies on every open from its commit on.
@@ -77,7 +88,7 @@ impl Leader {
         now: Timestamp,
         cursor: Option<SearchCursor>,
     ) -> Result<PolicyPage> {
-        check_name_pattern(&policy.rule)?;
+        check_conditions(&policy.rule)?;
         let (policy, controller) = (policy.clone(), self.controller.clone());
         let scan = move |view: &dyn View| {
             let count_bytes = |record: &_| controller.count_pool_bytes(record, policy.rule.pool.as_ref());

@@ -320,3 +320,11 @@ async fn unused_files_migrate_to_another_pool() {
     assert_eq!(setup.get_status().await.last_run.unwrap().file_count, 0, "a file is moved again");
     assert!(setup.cluster.disks[2].get_usage().stored_bytes > 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_with_the_rounded_size_of_version_5_is_refused() {
+    let setup = Setup::start().await;
+    let rule = PolicyRule { size: Some(1..=1 << 30), ..setup.build_rule(PolicyAction::Purge, AGE_SECONDS) };
+    let error = setup.add_policy("purge", rule).await.unwrap_err();
+    assert!(error.to_string().contains("every file of up to"), "{error}");
+}

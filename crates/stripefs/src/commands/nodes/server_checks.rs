@@ -85,7 +85,7 @@ async fn may_have_retained_replica(
     Ok(false)
 }
 
-/// Describes those of `servers` that no file depends on, but that a repeated metadata restore may need.
+/// Describes those of `servers` that a repeated metadata restore may need. One that is up and has files is refused anyway.
 pub async fn list_restore_blockers(
     administration: &Administration,
     servers: &[&ServerStatus],
@@ -95,7 +95,7 @@ pub async fn list_restore_blockers(
         result => result?,
     };
     let (Some(retention), mut reasons) = (retention, Vec::new()) else { return Ok(Vec::new()) };
-    for server in servers.iter().filter(|server| count_replicas(server) == 0) {
+    for server in servers.iter().filter(|server| count_replicas(server) == 0 || !server.is_up) {
         if retention.absent_servers.contains(&server.id)
             || may_have_retained_replica(administration, server, &retention).await?
         {

@@ -223,6 +223,16 @@ fn only_an_explicit_flag_gives_up_what_a_repetition_needs() {
     assert!(report.contains("retained: replica") && !report.contains("next:"), "{report}");
     let holder = report.split_once(" on ").unwrap().1.split_once(':').unwrap().0;
     let expected = "a repetition of the metadata restore needs";
+    cluster.run_command("setstripe -c -1 -S 64K mnt/0/other");
+    fs::write(cluster.get_path(0, "other"), vec![1; MIB]).unwrap();
+    cluster.wait_until_quiescent();
+    cluster.run_command(&format!("cluster stop {holder}"));
+    wait_until("the server is down", || cluster.list_health_codes().iter().any(|code| code == "SERVER_DOWN"));
+    assert_contains(&cluster.run_failing_command(&format!("server remove {holder}")), expected);
+    cluster.run_command(&format!("cluster start {holder}"));
+    fs::remove_file(cluster.get_path(0, "other")).unwrap();
+    cluster.run_command("trash empty mnt/0");
+    cluster.wait_until_quiescent();
     assert_contains(&cluster.run_command(&format!("server drain --wait {holder}")), expected);
     for command in [
         format!("remove {holder}"),
