@@ -8,6 +8,6 @@
 
 **Fix.** A thread's next forced request or its exit is evidence for its previous one, so one record remains for each thread.
 
-**Test.** None in the repository, because the worker's memory is too noisy a measure.
+**Test.** `late_replies::worker_keeps_one_reply_for_a_thread_that_changes_many_closed_files`.
 
 **What remains.** The records of callers outside the mount's PID namespace last until `FORGET`.

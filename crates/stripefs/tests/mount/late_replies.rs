@@ -234,10 +234,13 @@ fn read_ahead_through_a_write_only_descriptor_blocks_no_append() {
 fn mapping_has_a_remote_write_after_a_punch_during_a_slow_rename() {
     let cluster = start_cluster(3);
     std::fs::create_dir(cluster.get_path(0, "target")).unwrap();
-    let [local, remote] = [0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
+    let local = cluster.open_file(0, "file");
     local.write_all_at(&[1; 4], 0).unwrap();
     let mapping = Mapping::new(&local, PAGE_SIZE);
     fallocate(&local, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, 2).unwrap();
+    // A lock call within this time would hide the defect.
+    std::thread::sleep(6 * REPLY_DELAY);
+    let remote = cluster.open_file(1, "file");
     remote.write_all_at(&[2], 0).unwrap();
     for _ in 0..10 {
         assert!(!cluster.get_path(2, "target/file").exists());
@@ -254,4 +257,34 @@ fn mapping_has_a_remote_write_after_a_punch_during_a_slow_rename() {
     });
     cluster.resume_node(NodeName::for_mount(2)).unwrap();
     assert_eq!(byte, 2);
+}
+
+/// The first field of the record of a reply.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct AnsweredFile(u64);
+
+impl stripefs_handover::Persistent for AnsweredFile {
+    const KIND: stripefs_handover::RecordKind = stripefs_handover::RecordKind::UnappliedReply;
+}
+
+#[test]
+fn worker_keeps_one_reply_for_a_thread_that_changes_many_closed_files() {
+    let cluster = start_cluster(1);
+    let change_mode = |name: String| {
+        let path = cluster.get_path(0, &name);
+        rustix::fs::mknodat(rustix::fs::CWD, &path, rustix::fs::FileType::RegularFile, 0o644.into(), 0)
+            .unwrap();
+        // This keeps the inode in the kernel.
+        let descriptor = open_with_flags(&path, libc::O_PATH);
+        rustix::fs::chmod(&path, 0o600.into()).unwrap();
+        descriptor
+    };
+    let _descriptors = Vec::from_iter(('a'..='t').map(String::from).map(change_mode));
+    let entries = std::fs::read_dir(format!("/proc/{}/fd", cluster.get_worker_id(MOUNT).unwrap())).unwrap();
+    let is_state = |path: &std::path::PathBuf| {
+        path.read_link().is_ok_and(|target| target.to_string_lossy().contains("stripefs-state"))
+    };
+    let path = entries.map(|entry| entry.unwrap().path()).find(is_state).unwrap();
+    let observer = stripefs_handover::Observer(File::open(path).unwrap());
+    assert_eq!(observer.read_values::<AnsweredFile>(64).unwrap().len(), 1);
 }
