@@ -6,9 +6,9 @@
 
 **Cause.** Only the mount cleared the bits.
 
-**Fix.** If the layout shows a privilege, the library asks the leader whether the handle's user clears it, and does so before the change. It checks again after the change, or after its drop,
-since the change can reveal a new generation.
+**Fix.** If the layout shows a privilege, the library asks the leader whether the handle's user clears it, and does so before the change. It checks again in each generation that the change
+reveals; see [close_keeps_set_id_bits_of_dropped_write](close_keeps_set_id_bits_of_dropped_write.md).
 
 **Test.** `each_unprivileged_change_of_the_content_clears_set_id_bits` in `crates/system-tests/tests/system/files.rs`.
 
-**Cost.** For a file with a privilege, one or two metadata requests in each generation and at each change of the writing user, which fail in a metadata outage. A punch without a layout for writing takes one more request.
+**Cost.** For a file with a privilege, one or two metadata requests for each user in each generation, which fail in a metadata outage. A punch without a layout for writing takes one more request.

@@ -12,6 +12,7 @@ use stripefs_protocol::metadata::{
     Activity, Attributes, Create, FileError, FileKind, GetPrivileges, NO_ACCESS_TIME_FLAG, NewFile, Open,
     Privileges, User,
 };
+use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::{Credential, MetadataClient, TlsTransport, Transport};
 use stripefs_runtime::Runtime;
 
@@ -253,7 +254,18 @@ impl Client {
         let file = attributes.file;
         let stored = attributes.clone();
         let query = async {
-            OpenFile::fetch_for_query(&self.context, file).await?.complete_attributes(attributes).await
+            let open_file = OpenFile::fetch_for_query(&self.context, file).await?;
+            match open_file.complete_attributes(attributes.clone()).await {
+                // The permit and the capability of a handle from before a metadata restore are refused for good.
+                Err(
+                    Error::File(FileError::StaleHandle)
+                    | Error::Storage { error: StorageError::PermissionDenied, .. },
+                ) if open_file.get_permit().is_some() => {
+                    let query_file = OpenFile::fetch_without_permit(&self.context, file).await?;
+                    query_file.complete_attributes(attributes).await
+                }
+                result => result,
+            }
         };
         match Box::pin(self.context.get_exact_attributes(file, query)).await {
             Err(error) if error.is_file_end_lost() => {

@@ -74,23 +74,18 @@ impl Handle {
         F: Future<Output = Result<T>>,
     {
         let file = &self.file;
-        file.clear_known_privileges(user).await?;
+        let _writer = file.register_writer(user);
+        file.clear_known_privileges().await?;
         let change = async {
             let result = start_change().await;
             file.wait_for_recalls().await;
-            // The change may have revealed a new generation, and one that has failed may be applied in part.
-            let clearing_result = file.clear_known_privileges(user).await;
+            // A change that sends no mutation, such as an allocation, may have revealed a new generation.
+            let clearing_result = file.clear_known_privileges().await;
             result.and_then(|value| clearing_result.map(|()| value))
         };
         let create_cleanup = || {
-            let (file, user) = (file.clone(), user.clone());
-            async move {
-                file.wait_for_recalls().await;
-                if let Err(error) = file.clear_known_privileges(&user).await {
-                    tracing::warn!(file = %file.id, %error, "cannot clear the privileges after a dropped write");
-                }
-            }
-            .boxed()
+            let file = file.clone();
+            async move { file.wait_for_recalls().await }.boxed()
         };
         file.context.run_with_cleanup(file.id, change, create_cleanup).await
     }

@@ -27,7 +27,8 @@
 //! - A call is atomic within one stripe unit. Larger calls that overlap in range and in time may
 //!   interleave, unless they hold a file lock.
 //! - A migration or a single failure delays a call, but returns no error. See [`WaitPolicy`] for the rest.
-//! - A read, write or lock call runs from its first poll until it is dropped, even if it is not polled again.
+//! - A read, a write or [`File::set_lock`] runs from its first poll until it is dropped, even if it is not
+//!   polled again. [`File::wait_for_lock`] keeps waiting only while it is polled.
 //! - A write that returns an error was applied earlier or never is. A call whose future is dropped may still
 //!   take effect, but not after an unlock of its file, [`Client::close`] or [`Client::run_until_cancelled`].
 
@@ -94,8 +95,9 @@ pub use stripefs_protocol::metadata::{
     Activity, ArchiveAction, ArchiveCondition, ArchiveState, AttributeChanges, Attributes, Capacity,
     ClientDescription, ClusterStatus, CreationMode, DirectoryEntry, DirectoryPage, ExtendedAttributeChange,
     FileError, FileFilter, FileKind, FileLock, FilterExtension, FindFiles, FoundEntry, LockFamily, LockKind,
-    MetadataError, Name, NewFile, RenameMode, SearchCursor, StripingReport, SubtreeStatus, TimeChange,
-    TrashEntry, TrashPage, TrashQuery, User,
+    LossReason, LostFile, MetadataError, Name, NewFile, Removal, RemovalCause, RemovalPage, Remover,
+    RenameMode, SearchCursor, StripingReport, SubtreeStatus, TimeChange, TrashEntry, TrashPage, TrashQuery,
+    User,
 };
 #[doc(hidden)]
 pub use stripefs_protocol::page_lease::PageLeaseLevel;

@@ -87,6 +87,7 @@ impl OpenFile {
                 false => Some(OverflowPlan::default()),
             };
             let Some(plan) = plan else { continue };
+            self.clear_writer_privileges(&view).await?;
             let mutation = Mutation { object, operation, capability: Some(view.capability), lock_epoch };
             if let Some(offset) = self.apply_append(mutation, plan).await? {
                 return Ok(Some(offset));

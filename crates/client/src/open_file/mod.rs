@@ -55,7 +55,7 @@ use size::Snapshot;
 use stripefs_flow::Rounds;
 use stripefs_layout::{BootTime, FileId, Generation, ObjectId};
 use stripefs_protocol::metadata::{
-    FileError, GetLayout, LayoutGrant, MetadataError, RenewLayout, RouteFailure, User,
+    FileError, GetLayout, LayoutGrant, MetadataError, RenewLayout, RouteFailure,
 };
 use stripefs_protocol::timing::{NO_SPACE_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_protocol::{AccessMode, OpenPermit};
@@ -120,8 +120,7 @@ pub(crate) struct OpenFile {
     /// The last write was refused for lack of space. The next stays inline, because a refused reference leaves its
     /// fragments in the pool's headroom until a sweep.
     is_out_of_space: std::sync::atomic::AtomicBool,
-    /// The generation in which nothing was left to clear for that user.
-    last_privilege_check: Mutex<Option<(Generation, User)>>,
+    privilege_checks: Mutex<privileges::PrivilegeChecks>,
     write_pattern: Mutex<coded_write::WritePattern>,
 }
 
@@ -157,7 +156,7 @@ impl OpenFile {
             batch_finished: Notify::new(),
             batcher: Mutex::default(),
             is_out_of_space: Default::default(),
-            last_privilege_check: Mutex::default(),
+            privilege_checks: Mutex::default(),
             write_pattern: Mutex::default(),
         })
     }
@@ -184,11 +183,14 @@ impl OpenFile {
         let open_file = context.sessions.layout_locks.lock().get_file(file);
         match open_file {
             Some(open_file) => Ok(open_file),
-            None => {
-                let call = RenewLayout { request: create_request(file), permit: None };
-                Ok(Self::new(context, context.call_metadata(call).await?, None))
-            }
+            None => Self::fetch_without_permit(context, file).await,
         }
+    }
+
+    /// Like [`Self::fetch_for_query`], but shares nothing with the handles of `file`.
+    pub(crate) async fn fetch_without_permit(context: &Arc<Context>, file: FileId) -> Result<Arc<Self>> {
+        let call = RenewLayout { request: create_request(file), permit: None };
+        Ok(Self::new(context, context.call_metadata(call).await?, None))
     }
 
     pub(crate) fn get_permit(&self) -> Option<OpenPermit> {

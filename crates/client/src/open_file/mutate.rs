@@ -149,6 +149,16 @@ impl OpenFile {
                 Some(_) => self.get_view(),
                 None => self.get_writable_view(0..0).await?,
             };
+            // An append has done this for its pinned generation, and its overflow counts as written in that one.
+            if mutation.capability.is_none()
+                && !matches!(mutation.operation, Operation::CopyOverflow { .. })
+                && !self.list_unchecked_writers(&view).is_empty()
+            {
+                drop((codeword_credit.take(), held_credit));
+                Box::pin(self.clear_writer_privileges(&view)).await?;
+                retry.reset(context.runtime.get_boot_time());
+                continue;
+            }
             context.write_clock.wait_for_first_sample(&context.runtime).await;
             if overwritten_range.is_some()
                 && let Some(is_acknowledged) = self.wait_for_leader_recalls().await

@@ -390,3 +390,72 @@ async fn a_repeated_close_releases_the_locks_or_fails() {
         assert_eq!(close().await, Ok(()));
     }
 }
+
+/// Returns a client, its handle as an unprivileged user of a file with ten bytes of 1, its link, and root's handle.
+async fn open_unprivileged(cluster: &Cluster) -> (Client, File, Arc<Link>, Arc<File>) {
+    let ((client, link), (root_file, _)) =
+        (cluster.start_client(WaitPolicy::Forever), cluster.open_file().await);
+    set_mode(&root_file, 0o777).await;
+    let user = User { uid: 1000, gid: 1000, supplementary_groups: Vec::new() };
+    let file = client.open_file(&user, root_file.get_id(), 6).await.unwrap();
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    (client, file, link, root_file)
+}
+
+async fn set_mode(file: &File, mode: u16) {
+    file.set_attributes(ROOT, AttributeChanges { mode: Some(mode), ..Default::default() }).await.unwrap();
+}
+
+fn delay_mutation_reply(request: &Request) -> Fault {
+    match request {
+        Request::Storage(StorageRequest::Mutate(_)) => Fault::DelayReply(Duration::from_millis(400)),
+        _ => Fault::None,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_write_keeps_the_set_id_bit_of_a_later_chmod() {
+    let cluster = Cluster::start().await;
+    let (_client, file, link, root_file) = open_unprivileged(&cluster).await;
+    link.set_interceptor(delay_mutation_reply);
+    assert!(timeout(Duration::from_millis(200), file.write_at(0, create_data(2, 10))).await.is_err());
+    assert_eq!(read_runs(&root_file).await, [(2, 10)]);
+    set_mode(&root_file, 0o4777).await;
+    sleep(SLOW_LINK_DELAY).await;
+    assert_eq!(root_file.get_attributes().await.unwrap().mode, 0o4777);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_that_finds_new_set_id_bits_clears_them_before_its_data_is_stored() {
+    for is_append in [false, true] {
+        let cluster = Cluster::start().await;
+        let (client, file, link, root_file) = open_unprivileged(&cluster).await;
+        // The change starts under the old layout, and its first request arrives after the chmod.
+        let mut faults = vec![Fault::Delay(Duration::from_millis(300))];
+        link.set_interceptor(move |request| {
+            let is_mutation = matches!(request, Request::Storage(StorageRequest::Mutate(_)));
+            faults.pop_if(|_| is_mutation).unwrap_or_else(|| delay_mutation_reply(request))
+        });
+        let change = async {
+            match is_append {
+                true => file.append_data(create_data(2, 10)).await.map(drop),
+                false => file.write_at(10, create_data(2, 10)).await,
+            }
+        };
+        let wait_for_data = async {
+            sleep(Duration::from_millis(100)).await;
+            set_mode(&root_file, 0o6777).await;
+            assert_eq!(root_file.get_size().await, Ok(10));
+            while root_file.get_size().await == Ok(10) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            result = change => panic!("the change returned {result:?} before its drop"),
+            () = wait_for_data => {}
+        }
+        client.close().await.unwrap();
+        assert_eq!(read_runs(&root_file).await, [(1, 10), (2, 10)]);
+        assert_eq!(root_file.get_attributes().await.unwrap().mode, 0o777, "is_append={is_append}");
+    }
+}

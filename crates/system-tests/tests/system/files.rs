@@ -379,3 +379,28 @@ async fn a_handle_that_was_opened_without_read_permission_cannot_read() {
     }
     assert_eq!(read_runs(&root_file).await, [(1, 10), (2, 10)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn alternating_users_who_keep_a_set_group_id_bit_write_without_the_leader() {
+    let cluster = Cluster::start().await;
+    let ((client, link), (root_file, _)) =
+        (cluster.start_client(WaitPolicy::Timeout), cluster.open_file().await);
+    let changes = AttributeChanges { mode: Some(0o2666), ..Default::default() };
+    root_file.set_attributes(ROOT, changes).await.unwrap();
+    let mut files = Vec::new();
+    for uid in [1000, 0] {
+        let user = User { uid, gid: 0, supplementary_groups: Vec::new() };
+        files.push(client.open_file(&user, root_file.get_id(), 6).await.unwrap());
+    }
+    for file in files.iter().chain(&files) {
+        file.write_at(0, create_data(1, 10)).await.unwrap();
+    }
+    link.set_interceptor(|request| match request {
+        Request::Metadata(_) => Fault::Refuse,
+        Request::Storage(_) => Fault::None,
+    });
+    for file in &files {
+        assert_eq!(file.write_at(0, create_data(2, 10)).await, Ok(()));
+    }
+    assert_eq!(root_file.get_attributes().await.unwrap().mode, 0o2666);
+}

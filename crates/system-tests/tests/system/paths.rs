@@ -1,7 +1,12 @@
 //! Path resolution and directory listings.
 
+use std::sync::Arc;
+
 use futures::future::try_join_all;
 use stripefs_client::*;
+use stripefs_protocol::metadata::{LayoutRequest, MetadataRequest};
+use stripefs_protocol::{CapabilityKey, Frame};
+use stripefs_rpc::{Peer, Responder, Service};
 
 use crate::fixture::*;
 
@@ -80,4 +85,46 @@ async fn calls_by_path_survive_the_replacement_of_a_directory() {
         assert_eq!(tokio::join!(call, replacement).0, Ok(()), "call_index={call_index}");
         assert_eq!(writer.get_attributes("/next").await, Err(FileError::NotFound.into()));
     }
+}
+
+/// Makes the leader refuse each permit, as a metadata restore does by replacing the key.
+struct PermitInvalidator {
+    service: Arc<dyn Service>,
+}
+
+impl Service for PermitInvalidator {
+    fn handle_call(self: Arc<Self>, peer: &Peer, frame: Frame, responder: Responder) {
+        let frame = match frame.clone().decode() {
+            Ok(MetadataRequest::Layout(LayoutRequest::RenewLayout(mut call))) => {
+                let (key, file) = (CapabilityKey([0; 32]), call.request.file);
+                call.permit = call.permit.map(|permit| key.sign_permit(file, permit.get_mode()));
+                Frame::encode(&MetadataRequest::Layout(LayoutRequest::RenewLayout(call)))
+            }
+            _ => frame,
+        };
+        self.service.clone().handle_call(peer, frame, responder);
+    }
+
+    fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame) {
+        self.service.clone().handle_message(peer, message);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stat_by_path_succeeds_beside_a_handle_with_an_invalid_permit() {
+    let cluster = Cluster::start().await;
+    let ((client, _), (writer, _)) =
+        (cluster.start_client(WaitPolicy::Timeout), cluster.start_client(WaitPolicy::Timeout));
+    let options = OpenOptions::for_creating(0o644);
+    let written_file = writer.open_path(ROOT, "/log", &options).await.unwrap();
+    let _stale_file = client.open_path(ROOT, "/log", &options).await.unwrap();
+    written_file.write_at(0, create_data(1, 100)).await.unwrap();
+    cluster.replace_services(|service| Some(Arc::new(PermitInvalidator { service })));
+    // The stale handle cannot fetch the layout of the generation that this starts.
+    written_file.set_size(50).await.unwrap();
+    let queries = async {
+        assert_eq!(client.stat_path(ROOT, "/log").await.unwrap().size, 50);
+        assert_eq!(client.look_up_name(ROOT, FileId::ROOT, b"log").await.unwrap().size, 50);
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(20), queries).await.unwrap();
 }
