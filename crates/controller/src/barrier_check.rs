@@ -18,7 +18,7 @@ pub enum BarrierCause {
     TimeChange,
 }
 
-fn is_object_unreachable(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
+pub(crate) fn is_object_unreachable(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
     list_unfenced_write_sets(cluster, object)
         .any(|write_set| !object.list_replicas(write_set).any(|member| cluster.is_reachable(member.target)))
 }

@@ -1,6 +1,8 @@
 //! How far an object may rely on the disk of each copy after that disk's server has registered again.
 
-use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica, TargetCheck, WriteSet};
+use stripefs_controller_state::record::{
+    FileRecord, ObjectRecord, Replica, SealState, TargetCheck, WriteSet,
+};
 use stripefs_layout::{Epoch, Generation, ReplicaId, TargetId};
 use stripefs_protocol::metadata::ServerState;
 use stripefs_protocol::object::DiskTrust;
@@ -44,23 +46,36 @@ pub fn find_sufficient_generation(
     cluster: &ClusterMap,
     record: &FileRecord,
     seal_end: Epoch,
+    object: &ObjectRecord,
     target: TargetId,
 ) -> Option<Generation> {
     let target = cluster.get_target(target);
     let has_no_later_write = seal_end >= target.record.rollback_epoch.max(target.lineage.unproven_epoch);
-    has_no_later_write.then_some(record.confirmed_generation)
+    // A seal can end without the answers of its objects. The confirmed generation is then an earlier one, in which a fill
+    // or a write may have run. The unseal of a file with a lost object must not make that generation sufficient again.
+    let generation = if record.seal_state == SealState::Sealed || object.is_lost() {
+        record.confirmed_generation.max(record.barrier_generation)
+    } else {
+        record.confirmed_generation
+    };
+    has_no_later_write.then_some(generation)
 }
 
 /// Returns whether only its disk can tell if `member` is able to fence `write_set`: that disk was rolled back, or may
-/// have lost the replica's creation unnoticed, and no epoch has been activated with its process.
+/// have lost the replica's creation, and no epoch has been activated with its process.
 pub fn may_lack_history(
     cluster: &ClusterMap,
     object: &ObjectRecord,
     write_set: &WriteSet,
     member: &Replica,
 ) -> bool {
+    // A write set that was chosen after the disk's return can name a replica that the disk had lost by then.
+    let has_restarted_since = |other: &WriteSet| {
+        is_unproven(cluster, member.target, other) || !cluster.is_reliable(member.target, other.epoch)
+    };
     !cluster.is_reliable(member.target, write_set.epoch)
-        || (is_unproven(cluster, member.target, write_set)
+        || (!write_set.is_read_only()
+            && object.prior_write_sets.iter().chain([write_set]).any(has_restarted_since)
             && !member.is_new
             && !object.is_activated
             && cluster.get_registration(member.target) <= object.get_epoch())

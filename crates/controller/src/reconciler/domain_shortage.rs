@@ -10,6 +10,7 @@ use stripefs_planning::shard_repairs::is_unblocked_by_abort;
 
 use super::migration::report_drain_blocker;
 use super::{Reconciler, Step};
+use crate::barrier_check::is_object_unreachable;
 
 /// The pause before a file is repacked again, in case the last repack was aborted.
 const REPACK_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -79,7 +80,10 @@ impl Reconciler {
         }
         let queued = step.first_queued_migration.as_ref();
         let is_queued = queued.is_some_and(|(_, intent)| intent.is_urgent_repack());
-        if !is_queued && step.is_due(self.shards.next_repack_time) {
+        // The repack could not proceed, and would end the seal with which a rolled-back disk proves its replica.
+        let awaits_object =
+            record.objects.iter().any(|object| !object.is_lost() && is_object_unreachable(cluster, object));
+        if !is_queued && !awaits_object && step.is_due(self.shards.next_repack_time) {
             tracing::info!(file = %step.file, ?cause, "repacking a file for fewer failure domains");
             self.shards.next_repack_time = step.now + REPACK_RETRY_DELAY;
             step.changes.push(FileChange::Migration(MigrationChange::QueueRepack(cause)));

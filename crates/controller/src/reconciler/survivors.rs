@@ -41,14 +41,19 @@ pub struct SurvivorChecks {
 }
 
 /// Returns `None` if no answer would make `member` count.
-fn build_query(step: &Step, write_set: &WriteSet, member: &Replica) -> Option<HistoryQuery> {
+fn build_query(
+    step: &Step,
+    object: &ObjectRecord,
+    write_set: &WriteSet,
+    member: &Replica,
+) -> Option<HistoryQuery> {
     let (cluster, target) = (step.cluster, member.target);
     let generation = if cluster.is_lost(target) {
         return None;
     } else if cluster.is_reliable(target, write_set.epoch) {
         None
     } else {
-        Some(find_sufficient_generation(cluster, step.record, step.seal_end, target)?)
+        Some(find_sufficient_generation(cluster, step.record, step.seal_end, object, target)?)
     };
     Some(HistoryQuery { replica: member.id, registration: cluster.get_registration(target), generation })
 }
@@ -100,7 +105,7 @@ impl SurvivorChecks {
         for write_set in list_unfenced_write_sets(cluster, object).filter(is_doubtful) {
             let (mut may_survive, mut has_survivor, mut has_call) = (false, false, false);
             for member in object.list_replicas(write_set) {
-                let Some(query) = build_query(step, write_set, member) else { continue };
+                let Some(query) = build_query(step, object, write_set, member) else { continue };
                 let known = previous.get(&query).copied().unwrap_or_default();
                 let state = self.queries.entry(query).or_insert(known);
                 state.start_call(step, object.id, member, query);

@@ -193,3 +193,45 @@ async fn a_migration_that_has_swapped_without_a_lost_object_blocks_no_release() 
     release.await.expect("the release waits").unwrap();
     assert_eq!(read_runs(&open_reader(&fixture).await).await, [(1, SIZE)]);
 }
+
+/// The seal after the fill lacks the answer of the short stripe, and ends with the totals of the archive copy.
+#[tokio::test(start_paused = true)]
+async fn replicas_that_are_rolled_back_into_a_finished_fill_are_reported_as_damaged() {
+    const STRIPE_SIZE: u64 = 16 << 20;
+    let cluster = Cluster::start().await;
+    let client = cluster.start_client(WaitPolicy::Timeout).0;
+    let striping = Some(Striping::new(STRIPE_SIZE, StripeCount::AtMost(2)));
+    let options = OpenOptions { striping, ..OpenOptions::for_creating(0o644) };
+    let file = std::sync::Arc::new(client.open_path(ROOT, "/file", &options).await.unwrap());
+    file.write_at(0, create_data(1, STRIPE_SIZE + 10)).await.unwrap();
+    file.close().await.unwrap();
+    let mut fixture = Fixture { cluster, client, file };
+    fixture.archive_and_release().await;
+    let id = fixture.file.get_id();
+    fixture.client.start_restore(id, Some(2 << 20)).await.unwrap();
+    sleep_seconds(1).await;
+    let Ok(StripingReport::File { objects, .. }) = fixture.client.get_striping(id).await else {
+        panic!("the file has no layout")
+    };
+    let (long_replicas, short_replicas) = (&objects[0].replicas, &objects[1].replicas);
+    assert!(long_replicas.iter().all(|long| short_replicas.iter().all(|short| short.server != long.server)));
+    let disks = Vec::from_iter(fixture.cluster.disks.iter().map(|disk| disk.take_snapshot()));
+    sleep_seconds(3).await;
+    assert_ne!(fixture.get_residency().await, Residency::Online);
+    let block_leader = |replica: &ReplicaReport| fixture.cluster.block_port(replica.location.address, true);
+    let reconnections = Vec::from_iter(short_replicas.iter().map(block_leader));
+    sleep_seconds(10).await;
+    assert_eq!(fixture.get_residency().await, Residency::Online);
+
+    long_replicas.iter().for_each(|replica| fixture.cluster.stop_server(replica.location.address));
+    for index in long_replicas.iter().map(|replica| replica.server.0 as usize) {
+        fixture.cluster.restart_server(index, disks[index].clone()).await;
+    }
+    sleep_seconds(4).await;
+    reconnections.into_iter().for_each(|reconnect| reconnect());
+    sleep_seconds(20).await;
+    let status = fixture.client.get_administration().get_status().await.unwrap();
+    assert_eq!(status.data.damaged_files.len(), 1);
+    let error = open_reader(&fixture).await.read_at(STRIPE_SIZE - 1, 1).await.unwrap_err();
+    assert_eq!(error.get_errno(), libc::EIO);
+}

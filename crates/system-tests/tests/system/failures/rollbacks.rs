@@ -198,3 +198,90 @@ async fn an_idle_open_file_survives_the_rollback_of_all_disks() {
     restart_all_servers(&mut cluster, disks).await;
     assert_eq!(read_path(&cluster, "/file").await.expect("the open file is damaged"), create_data(1, 10));
 }
+
+const SEALED_PATHS: [&str; 4] = ["/file-0", "/file-1", "/file-2", "/file-3"];
+
+/// Rolls all disks back, so that only server 1 has `SEALED_PATHS` with their seal, and restarts the servers in `order`.
+/// Until the other servers count as down, the first registration starts epochs that are never activated.
+async fn roll_back_unevenly(order: [usize; 3], interval_ms: u64, has_unsealed_replica: bool) -> Cluster {
+    println!("order {order:?}, interval {interval_ms} ms, unsealed replica {has_unsealed_replica}");
+    let mut cluster = Cluster::start_sized(3, Default::default(), |_, _| {}).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let mut disks = take_snapshots(&cluster);
+    for (index, path) in (0..).zip(SEALED_PATHS) {
+        create_file(&client, path, [index % 2, 1 - index % 2], 10).await.close().await.unwrap();
+    }
+    if has_unsealed_replica {
+        disks = take_snapshots(&cluster);
+    }
+    sleep_seconds(60).await;
+    disks[1] = take_outdated_snapshots(&cluster, &client).await.remove(1);
+    (1..=3).for_each(|host| cluster.stop_server(get_address(host)));
+    for index in order {
+        cluster.restart_server(index, disks[index].clone()).await;
+        sleep(Duration::from_millis(interval_ms)).await;
+    }
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_returns_if_only_one_rolled_back_disk_has_the_sealed_file() {
+    for (order, interval_ms) in [([0, 2, 1], 2000), ([0, 2, 1], 500), ([0, 1, 2], 2000), ([1, 0, 2], 2000)] {
+        for has_unsealed_replica in [false, true] {
+            let mut cluster = roll_back_unevenly(order, interval_ms, has_unsealed_replica).await;
+            for _ in 0..2 {
+                for path in SEALED_PATHS {
+                    let content = read_path(&cluster, path).await;
+                    assert!(content.is_none_or(|content| content == create_data(1, 10)), "{path}");
+                }
+                let disks = take_snapshots(&cluster);
+                restart_all_servers(&mut cluster, disks).await;
+            }
+            cluster.stop_all_nodes();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the sealed file is damaged")]
+async fn a_sealed_file_survives_on_the_rolled_back_disk_that_returns_last() {
+    let cluster = roll_back_unevenly([0, 2, 1], 2000, false).await;
+    for path in SEALED_PATHS {
+        assert_eq!(read_path(&cluster, path).await.expect("the sealed file is damaged"), create_data(1, 10));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the closed file is damaged")]
+async fn a_closed_file_survives_the_rollback_of_all_disks_after_a_write_that_reached_none() {
+    let mut cluster = Cluster::start_sized(2, Default::default(), |_, _| {}).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    create_file(&client, "/file", [0, 1], 10).await.close().await.unwrap();
+    sleep_seconds(60).await;
+    let disks = take_outdated_snapshots(&cluster, &client).await;
+    (1..=2).for_each(|host| cluster.stop_server(get_address(host)));
+    sleep_seconds(4).await;
+    // The write stores the bytes that the file has, so the expected content does not depend on its outcome.
+    let write = async { open_striped(&client, 1).await.write_at(0, create_data(1, 10)).await };
+    assert!(timeout(Duration::from_secs(5), write).await.is_err());
+    restart_all_servers(&mut cluster, disks).await;
+    assert_eq!(read_path(&cluster, "/file").await.expect("the closed file is damaged"), create_data(1, 10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_coded_file_survives_the_rollback_of_two_disks_after_a_long_outage() {
+    let mut test = CodedFile::start(6, 1).await;
+    let data = test.write_units(1, 6).await;
+    test.file.close().await.unwrap();
+    sleep_seconds(600).await;
+    let Ok(StripingReport::File { objects, .. }) = test.client.get_striping(test.file.get_id()).await else {
+        panic!("the file has no layout")
+    };
+    let disks = take_outdated_snapshots(&test.cluster, &test.client).await;
+    objects[0].replicas.iter().for_each(|replica| test.cluster.stop_server(replica.location.address));
+    sleep_seconds(600).await;
+    for index in objects[0].replicas.iter().map(|replica| replica.server.0 as usize) {
+        test.cluster.restart_server(index, disks[index].clone()).await;
+    }
+    assert_eq!(read_path(&test.cluster, "/file").await, Some(data));
+}
