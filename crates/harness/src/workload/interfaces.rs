@@ -8,7 +8,7 @@ use std::ptr;
 
 use io_uring::{IoUring, opcode, types};
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
-use rustix::io::{ReadWriteFlags, pwritev2};
+use rustix::io::{ReadWriteFlags, pwritev2, retry_on_intr};
 use rustix::mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync, munmap};
 
 use crate::history::{Interface, PAGE_SIZE};
@@ -182,12 +182,15 @@ impl OpenFile {
                 // Only a result of zero means the end of the file.
                 while count < buffer.len() {
                     let remaining_count = buffer.len() - count;
-                    match sendfile(
-                        &resources.memory_file,
-                        &self.descriptor,
-                        Some(&mut position),
-                        remaining_count,
-                    )? {
+                    let copy = || {
+                        sendfile(
+                            &resources.memory_file,
+                            &self.descriptor,
+                            Some(&mut position),
+                            remaining_count,
+                        )
+                    };
+                    match retry_on_intr(copy)? {
                         0 => break,
                         extra_count => count += extra_count,
                     }
