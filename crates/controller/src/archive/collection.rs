@@ -10,6 +10,7 @@ use stripefs_controller_state::record::tables::{ARCHIVE_COPIES, LAST_RETAINED_CO
 use stripefs_layout::{ArchiveCopyId, FileId};
 use stripefs_protocol::archive::{AccessTier, ListCopies, TierAction};
 use stripefs_protocol::metadata::MetadataError;
+use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
 
 use crate::Controller;
 use crate::background::log_failure;
@@ -78,10 +79,11 @@ pub async fn collect_orphan_copies(controller: Arc<Controller>) {
     let mut delay = SEARCH_RETRY_DELAY;
     loop {
         // A mirror can have copies that were deleted since it was made, and that a metadata restore might trust.
-        _ = controller
-            .runtime
-            .run_with_timeout(delay.min(interval), controller.tier_load.change.notified())
-            .await;
+        let change = controller.tier_load.change.notified();
+        if controller.runtime.run_with_timeout(delay.min(interval), change).await.is_ok() {
+            // The servers get the new location with their next heartbeats.
+            controller.runtime.sleep(4 * HEARTBEAT_INTERVAL).await;
+        }
         let result = log_failure("search for orphan archive copies", search_tier(&controller).await);
         delay = if result.is_some() { interval } else { SEARCH_RETRY_DELAY };
     }

@@ -2,7 +2,7 @@
 //!
 //! An absent file has a meaning to many programs. SQLite rolls a commit back if the journal that it has removed returns.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use stripefs_protocol::metadata::{LossReason, Removal, RemovalCause};
@@ -107,6 +107,10 @@ impl<'a> Removals<'a> {
         }
         // A walk keeps its directory open to the end, so another process has opened this one.
         listed_times.retain(|key, time| unlisted_times.get(key).is_none_or(|later| later <= time));
+        let blocked_files =
+            self.tree.files.iter().filter(|file| file.get_entry().is_some_and(|entry| entry.is_name_in_use));
+        let used_names =
+            HashSet::<_>::from_iter(blocked_files.map(|file| (file.parent, &file.get_name().0[..])));
         let (mut temporary_indexes, mut doubtful_indexes) = (Vec::new(), Vec::new());
         for (index, file, id) in list_files() {
             let (name, time) = (&file.get_name().0[..], file.removal.service_time);
@@ -115,21 +119,31 @@ impl<'a> Removals<'a> {
             let is_unlisted = !file.is_directory() && !is_directory_open(file.removal);
             let is_repeated = name_counts[&(id, file.parent, file.get_name())] > 1;
             let database = JOURNAL_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(*suffix));
-            let database_time = database.map(|database| last_times.get(&(id, file.parent, database)));
+            // A database whose name is in use does not return, and its successor must not get this journal.
+            let database_time = database.map(|database| {
+                last_times
+                    .get(&(id, file.parent, database))
+                    .filter(|_| !used_names.contains(&(file.parent, database)))
+            });
             let is_resumed = has_left_with_directory && matches!(file.parent, Parent::Existing(_));
+            let lacks_database = database_time == Some(None)
+                && !file.is_directory()
+                && !is_resumed
+                && (is_unlisted || !has_left_with_directory);
+            // An interrupted walk may have taken the journal first.
+            let may_be_walked = !is_unlisted || file.removal.cause == RemovalCause::Unknown;
             let is_temporary = !ordinary_ids.contains(&id)
-                || (database_time == Some(None)
-                    && !file.is_directory()
-                    && !is_resumed
-                    && !(has_left_with_directory && !is_unlisted))
+                || (lacks_database && !may_be_walked)
                 || (is_unlisted && listed_time.is_some_and(|listed_time| time < *listed_time));
             let precedes_database =
                 database_time.flatten().is_some_and(|database_time| time < *database_time);
             let is_last = last_times[&(id, file.parent, name)] == time;
-            if is_temporary || (is_unlisted && (is_repeated || precedes_database)) {
+            if is_temporary || lacks_database || (is_unlisted && (is_repeated || precedes_database)) {
                 temporary_indexes.push(index);
                 doubtful_indexes.extend(
-                    (!is_temporary && is_last && (precedes_database || has_left_with_directory))
+                    (!is_temporary
+                        && is_last
+                        && (lacks_database || precedes_database || has_left_with_directory))
                         .then_some(index),
                 );
             }
@@ -199,7 +213,7 @@ mod tests {
     use crate::commands::trash::tree::Directory;
 
     /// Each file is `NAME PROCESS SECOND`. A name with a slash at its end is a directory, which the later files are in.
-    /// Process 0 is unknown, and a negative one has had the directory open.
+    /// Process 0 is unknown, and a negative one has had the directory open. A name that starts with `used` is in use.
     fn select_names(files: &[&str]) -> Option<Vec<String>> {
         let root = Directory::new(&std::ffi::OsString::from(".").into());
         let (mut tree, mut parent) =
@@ -218,7 +232,7 @@ mod tests {
                 size: 0,
                 removal_time: Default::default(),
                 service_time,
-                is_name_in_use: false,
+                is_name_in_use: name.starts_with("used"),
             };
             let (removal, content) = (Removal { cause, service_time }, Content::Kept(entry));
             tree.files.push(RemovedFile {
@@ -262,6 +276,16 @@ mod tests {
     #[test]
     fn a_journal_without_its_database_stays_in_the_trash() {
         assert_eq!(select_names(&["db-journal 2 12", "result 1 9", "db-journal 1 8"]).unwrap(), ["result"]);
+    }
+
+    #[test]
+    fn a_journal_does_not_return_beside_a_new_database() {
+        assert_eq!(select_names(&["used.db-journal 1 9", "used.db 1 8"]).unwrap(), ["used.db"]);
+    }
+
+    #[test]
+    fn a_journal_of_an_interrupted_walk_is_ambiguous() {
+        assert_eq!(select_names(&["db-wal -1 9", "result -1 8"]), None);
     }
 
     #[test]

@@ -1,0 +1,7 @@
+# `undelete` omitted the WAL that an interrupted `rm -r` had taken
+
+**Found by** an independent tester (a model).
+
+**Symptom and cause.** The fix for stale journals made each journal without its database temporary, so commits were lost with status 0.
+
+**Fix.** Such a journal is ambiguous if its directory was open, or its process is unknown. Test: `a_journal_of_an_interrupted_walk_is_ambiguous`.
