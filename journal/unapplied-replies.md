@@ -93,3 +93,15 @@ No reply can be revoked, so these stay. By the source, none loses a synced write
 
 [The model of the size](kernel-size-model.md) has found [further brief cases](bugs/late_steps_give_brief_wrong_size.md), and [a lasting one for `CREATE`](bugs/create_of_open_file_undoes_size.md).
 It also shows [a limit of invariant 0](bugs/measurement_beside_raise_is_misread.md).
+
+## Cost for the main job
+
+`bench/run bench/adapter DIRECTORY CASE` on tmpfs and 32 cores, in three alternating runs of 998919a0 and 6857648d, which has the invariants and the fixes of their regressions. No byte was wrong, and no write took over 1.5 s.
+The figures are MiB/s. The host took up to 70 CPU seconds from a run of 59 s, and all ranges overlap, so a change of 15% could hide in them.
+
+| Case | 998919a0 | 6857648d |
+|---|--:|--:|
+| `drain-growing`: 512 x 1 MiB | 1,212, 2,561, 3,170 | 3,195, 2,422, 2,601 |
+| `drain-small-wide`: 512 x 47,008 B | 1,601, 917, 1,685 | 1,814, 1,055, 1,743 |
+| `single`: one writer of 1 MiB | 290, 285, 341 | 242, 329, 359 |
+| `drain-file-per-rank` | 2,558, 2,480, 2,001 | 1,447, 2,138, 2,490 |

@@ -1,0 +1,8 @@
+# The search for the defect `replace-last-complete-member` can take very long
+
+**Found by** a run of the tests on a loaded machine, in which that search did not end within its step's timeout.
+
+**Cause.** Few seeds reach the defect: 2 of the first 320 at 998919a0, and only seed 223 of about 700 at 826d540a. Any change of the servers or the workload draws them anew.
+
+**Open.** The fill round should put one file of whole copies on the two disks that it fills together. That is not built. Until then,
+`stripefs-simulator --seeds 0..1000 --fill --defect replace-last-complete-member` shows how far the search must go.
