@@ -67,6 +67,11 @@ impl Runtime {
         self.0.get_random()
     }
 
+    /// Returns between half of `delay` and one and a half times it, so that nodes that react to one event drift apart.
+    pub fn add_jitter(&self, delay: Duration) -> Duration {
+        delay.mul_f64(0.5 + self.get_random() as f64 / u64::MAX as f64)
+    }
+
     pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.0.sleep(duration)
     }
