@@ -296,7 +296,9 @@ impl Token {
         }
         let target = target.clone();
         // One thread reads and replies, which saves a hop back to a task.
-        target.reads.clone().submit_read(move || {
+        let is_shard_listing = matches!(continuation, Continuation::ListReferences(_, Some(_)));
+        let queue = if is_shard_listing { &target.listing_reads } else { &target.reads };
+        queue.clone().submit_read(move || {
             let store = &*target.store;
             let get_info = || store.get_replica_info(replica).map_err(|error| target.convert_error(error));
             match (continuation, reply) {

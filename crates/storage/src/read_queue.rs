@@ -1,7 +1,7 @@
 //! Runs short reads of a store on threads that may block, without waking one thread for each.
 //!
 //! Waking a thread costs more than a cached read. While reads are queued, exactly one more thread is on its
-//! way, so a burst shares few threads. Up to `MAX_THREAD_COUNT` reads wait for the disk at once.
+//! way, so a burst shares few threads. Up to `max_thread_count` reads wait for the disk at once.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,7 +10,9 @@ use parking_lot::{Mutex, MutexGuard};
 use stripefs_runtime::Runtime;
 
 /// Enough to fill a disk's queue. The allocator keeps partly used pages for each thread, so more cost memory.
-const MAX_THREAD_COUNT: usize = 48;
+pub(crate) const READ_THREAD_COUNT: usize = 48;
+/// The listings of one object wait for each other's scan, so in the clients' queue they would take all of its threads.
+pub(crate) const LISTING_THREAD_COUNT: usize = 4;
 
 #[derive(Default)]
 struct State {
@@ -22,12 +24,13 @@ struct State {
 
 pub(crate) struct ReadQueue {
     runtime: Runtime,
+    max_thread_count: usize,
     state: Mutex<State>,
 }
 
 impl ReadQueue {
-    pub fn new(runtime: Runtime) -> Arc<Self> {
-        Arc::new(Self { runtime, state: Mutex::default() })
+    pub fn new(runtime: Runtime, max_thread_count: usize) -> Arc<Self> {
+        Arc::new(Self { runtime, max_thread_count, state: Mutex::default() })
     }
 
     pub fn submit_read(self: &Arc<Self>, read: impl FnOnce() + Send + 'static) {
@@ -43,7 +46,7 @@ impl ReadQueue {
 
     fn start_thread_if_needed(self: &Arc<Self>, mut state: MutexGuard<State>) {
         if !state.reads.is_empty()
-            && state.thread_count < MAX_THREAD_COUNT
+            && state.thread_count < self.max_thread_count
             && !std::mem::replace(&mut state.is_thread_starting, true)
         {
             state.thread_count += 1;
@@ -73,19 +76,19 @@ mod tests {
 
     #[tokio::test]
     async fn a_burst_of_slow_reads_shares_a_bounded_number_of_threads() {
-        let queue = ReadQueue::new(Runtime::from_tokio(tokio::runtime::Handle::current()));
+        let queue = ReadQueue::new(Runtime::from_tokio(tokio::runtime::Handle::current()), READ_THREAD_COUNT);
         let (disk, (sender, receiver)) = (Arc::new(Mutex::new(())), std::sync::mpsc::channel());
         let stall = disk.lock();
-        for _ in 0..4 * MAX_THREAD_COUNT {
+        for _ in 0..4 * READ_THREAD_COUNT {
             let (disk, sender) = (disk.clone(), sender.clone());
             queue.submit_read(move || {
                 sender.send(format!("{:?}", std::thread::current().id())).unwrap();
                 drop(disk.lock());
             });
         }
-        let mut threads: BTreeSet<_> = receiver.iter().take(MAX_THREAD_COUNT).collect();
+        let mut threads: BTreeSet<_> = receiver.iter().take(READ_THREAD_COUNT).collect();
         drop((stall, sender));
         threads.extend(receiver);
-        assert_eq!(threads.len(), MAX_THREAD_COUNT);
+        assert_eq!(threads.len(), READ_THREAD_COUNT);
     }
 }

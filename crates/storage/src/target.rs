@@ -24,7 +24,7 @@ use crate::io_class::{READ_WINDOW, WRITE_WINDOW};
 use crate::link_check::LinkChecks;
 use crate::node::Node;
 use crate::node_meter::{READ_BACKLOG_THRESHOLD, WRITE_BACKLOG_THRESHOLD};
-use crate::read_queue::ReadQueue;
+use crate::read_queue::{LISTING_THREAD_COUNT, READ_THREAD_COUNT, ReadQueue};
 use crate::scrub::ScrubProgress;
 use crate::shards::{CorruptFragments, DeadParts, SyncTable};
 use crate::space::{RepairReservations, TargetBudgets};
@@ -74,6 +74,7 @@ pub(crate) struct Target {
     pub rollback_epoch: Epoch,
     pub store: Arc<dyn Store>,
     pub reads: Arc<ReadQueue>,
+    pub listing_reads: Arc<ReadQueue>,
     pub node: Arc<Node>,
     pub write_credits: Arc<CreditPool>,
     pub read_credits: Arc<CreditPool>,
@@ -110,7 +111,8 @@ impl Target {
             label_lock: Default::default(),
             rollback_epoch,
             store,
-            reads: ReadQueue::new(node.runtime.clone()),
+            reads: ReadQueue::new(node.runtime.clone(), READ_THREAD_COUNT),
+            listing_reads: ReadQueue::new(node.runtime.clone(), LISTING_THREAD_COUNT),
             write_credits: CreditPool::new(node.runtime.clone(), WRITE_WINDOW),
             read_credits: CreditPool::new(node.runtime.clone(), READ_WINDOW),
             node,
@@ -370,6 +372,7 @@ impl Target {
     /// Breaks the reference cycles between a stopped target and its loaded replicas.
     pub fn drop_replicas(&self) {
         self.reads.drop_reads();
+        self.listing_reads.drop_reads();
         let _slots =
             (std::mem::take(&mut self.table.write().slots), std::mem::take(&mut *self.ticking.lock()));
     }
