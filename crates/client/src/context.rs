@@ -386,7 +386,7 @@ impl Context {
                     return result;
                 }
             }
-            self.runtime.sleep(retry.get_backoff()).await;
+            self.runtime.sleep(retry.draw_backoff(&self.runtime)).await;
         }
     }
 
@@ -435,7 +435,7 @@ impl Context {
                     if let Err(error) = self.record_failure(&mut retry, || error) {
                         return error;
                     }
-                    self.runtime.sleep(retry.get_backoff()).await;
+                    self.runtime.sleep(retry.draw_backoff(&self.runtime)).await;
                 }
                 _ => {
                     retry.reset(self.runtime.get_boot_time());

@@ -6,6 +6,7 @@ use std::time::Duration;
 use stripefs_flow::Backoff;
 use stripefs_layout::BootTime;
 use stripefs_protocol::timing::{SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT, WRITE_ATTEMPT_LIFETIME};
+use stripefs_runtime::Runtime;
 
 use crate::{Error, WaitPolicy};
 
@@ -81,8 +82,8 @@ impl Retry {
         self.unreachable_duration
     }
 
-    pub(crate) fn get_backoff(&self) -> Duration {
-        BACKOFF.get_delay(self.failure_count.saturating_sub(1))
+    pub(crate) fn draw_backoff(&self, runtime: &Runtime) -> Duration {
+        runtime.add_jitter(BACKOFF.get_delay(self.failure_count.saturating_sub(1)))
     }
 
     /// Returns a lifetime that ends with the timeout, because an error must wait for every attempt's end.

@@ -2,7 +2,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use stripefs_flow::{Class, Flow, MAX_SMALL_BYTES, SendCredit};
 use stripefs_layout::{BootTime, Epoch, ObjectId};
@@ -14,13 +13,11 @@ use stripefs_protocol::timing::{NO_SPACE_TIMEOUT, SILENCE_TIMEOUT, UNREACHABLE_T
 use stripefs_rpc::{CallError, Lane, RpcError, Transfer};
 
 use super::OpenFile;
+use super::report_pacing::{SUSPECT_REPLY_TIMEOUT, get_poll_interval};
 use super::view::{LayoutView, ObjectView};
 use crate::retry::{Retry, create_unreachable_error};
 use crate::slow_calls::Wait;
 use crate::{Error, Result, WaitPolicy};
-
-/// How long a server that has just been silent gets to answer, before it is reported again.
-const SUSPECT_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub(super) type AttemptError = CallError<StorageError>;
 
@@ -129,8 +126,8 @@ impl OpenFile {
             let now = runtime.get_boot_time();
             if target.server.is_suspect(now) {
                 self.request_refresh(Some(create_route_failure(route, true)));
-            } else if now - self.refresh.lock().start_time >= SILENCE_TIMEOUT / 2 {
-                self.request_refresh(None);
+            } else {
+                self.refresh_if_older(get_poll_interval(now - start_time, SILENCE_TIMEOUT / 2));
             }
             let replacement = Box::pin(self.wait_for_view(|view| find_new_epoch(view).is_some()));
             let _ = runtime.run_with_timeout(get_interval(now), replacement).await;
@@ -298,7 +295,10 @@ impl OpenFile {
                 let _ = self
                     .context
                     .runtime
-                    .run_with_timeout(retry.get_backoff(), self.wait_for_view(has_changed))
+                    .run_with_timeout(
+                        retry.draw_backoff(&self.context.runtime),
+                        self.wait_for_view(has_changed),
+                    )
                     .await;
             }
             // Only a newer generation makes a stale request worth its bandwidth.

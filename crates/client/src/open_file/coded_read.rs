@@ -43,7 +43,7 @@ impl OpenFile {
             self.request_refresh(None);
             let subject = || format!("offset {} of file {}", range.start, self.id);
             context.record_failure(retry, || create_unreachable_error(subject(), error))?;
-            context.runtime.sleep(retry.get_backoff()).await;
+            context.runtime.sleep(retry.draw_backoff(&context.runtime)).await;
             return Ok(None);
         }
         failures.missing.push(codeword);

@@ -24,6 +24,7 @@ mod punch;
 mod read;
 mod read_pattern;
 mod replay;
+mod report_pacing;
 mod restore;
 mod restripe;
 mod seek;
@@ -79,6 +80,7 @@ struct RefreshState {
     is_running: bool,
     is_requested: bool,
     failures: BTreeMap<ObjectId, RouteFailure>,
+    pacer: report_pacing::ReportPacer,
     start_time: BootTime,
     /// The error of the last refresh.
     error: Option<Error>,
@@ -360,7 +362,12 @@ impl OpenFile {
 
     /// Fetches the layout in the background, so that I/O on the cached one continues during an outage.
     pub(crate) fn request_refresh(self: &Arc<Self>, failure: Option<RouteFailure>) {
-        let mut refresh = self.refresh.lock();
+        let (runtime, mut refresh) = (&self.context.runtime, self.refresh.lock());
+        if failure
+            .is_some_and(|failure| failure.is_unreachable && !refresh.pacer.admit_report(failure, runtime))
+        {
+            return;
+        }
         refresh.is_requested = true;
         if let Some(failure) = failure {
             let recorded = refresh.failures.entry(failure.object).or_insert(failure);

@@ -379,7 +379,7 @@ impl OpenFile {
                     let now = context.runtime.get_boot_time();
                     target.server.clock.record_sample(clock, now);
                     retry.reset(now);
-                    context.runtime.sleep(retry.get_backoff()).await;
+                    context.runtime.sleep(retry.draw_backoff(&context.runtime)).await;
                 }
                 (_, error) => {
                     let lacks_space = matches!(error, CallError::Service(StorageError::NoSpace));
