@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{try_join, try_join_all};
 use stripefs_client::{AccessMode, Client, Error, File, FileError, FileId, StripingReport};
 use stripefs_engine::Store;
-use stripefs_layout::{GIB, KIB, MIB, ServerId, StripeCount, Striping};
+use stripefs_layout::{Coding, GIB, KIB, MIB, ServerId, StripeCount, Striping};
 use stripefs_protocol::metadata::{ServerState, SetServerState};
 use stripefs_protocol::storage::StorageError;
 use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
@@ -86,13 +86,13 @@ impl Filler {
         client: &Client,
         cluster: &Cluster,
         index: u32,
-        has_default_code: bool,
+        coding: Option<Coding>,
     ) -> Result<Self, Error> {
         let (name, mode) = (format!("filler-{index}"), AccessMode::ReadWrite);
         let striping =
             Striping::new(STRIPE_SIZE, StripeCount::AtMost(cluster.get_random().draw_number(1..=4)));
-        let handle = if has_default_code {
-            let striping = cluster.protect_striping(striping);
+        let handle = if let Some(coding) = coding {
+            let striping = cluster.protect_striping(Striping { coding, ..striping });
             client
                 .create_file(&ROOT_USER, FileId::ROOT, name.as_bytes(), 0o666, Some(striping), mode)
                 .await?
@@ -113,6 +113,20 @@ impl Filler {
         self.handle.write_at(u64::from(index) * RECORD_BYTES, self.encode_record(index)).await?;
         self.acknowledged_count.store(index + 1, Relaxed);
         Ok(())
+    }
+
+    /// Makes all members of the first object fill up at the same time, while other disks have space.
+    fn shrink_first_write_set(&self, cluster: &Cluster) {
+        let (machines, mut replicas) = (cluster.machines.lock(), Vec::new());
+        for disk in machines.iter().flat_map(|machine| &machine.disks) {
+            let stored = disk.list_replicas(None, usize::MAX).unwrap_or_default().into_iter();
+            let own = stored.filter(|stored| stored.identity.file == self.handle.get_id());
+            replicas.extend(own.map(|stored| (stored.identity.object, disk)));
+        }
+        let first_object = replicas.iter().map(|(object, _)| *object).min();
+        for (_, disk) in replicas.iter().filter(|(object, _)| Some(*object) == first_object) {
+            disk.store.set_capacity(disk.get_usage().stored_bytes + EXPANSION_STEP_BYTES);
+        }
     }
 
     async fn write_until_full(&self) -> Result<(), Violation> {
@@ -162,11 +176,23 @@ impl FillRound<'_, '_> {
         let (cluster, client, random) = (self.cluster, self.administrator.client, self.cluster.get_random());
         cluster.recorder.count_event("space", format_args!("FillRound"));
         let drained_names = self.drain_server().await.map_err(convert_error)?;
-        let fillers =
-            (0..random.draw_number(1..=5)).map(|index| Filler::create(client, cluster, index, false));
+        let fills_write_set = random.draw_bool(0.3);
+        let fillers = (0..random.draw_number(1..=5)).map(|index| {
+            Filler::create(
+                client,
+                cluster,
+                index,
+                (fills_write_set && index == 0).then_some(Coding::Disabled),
+            )
+        });
         let fillers = try_join_all(fillers).await.map_err(convert_error)?;
+        if fills_write_set {
+            fillers[0].append_record().await.map_err(convert_error)?;
+        }
         cluster.shrink_disks(random.draw_number(5..=12) * MIB);
-        if random.draw_bool(0.1) {
+        if fills_write_set {
+            fillers[0].shrink_first_write_set(cluster);
+        } else if random.draw_bool(0.1) {
             cluster.shrink_disks(0);
         } else if random.draw_bool(0.5) {
             // Both members of some objects then fill up at the same time, while other disks have space.
@@ -294,7 +320,9 @@ impl FillRound<'_, '_> {
         while has_replicas(cluster, &files) {
             cluster.executor.sleep(POLL_INTERVAL).await;
         }
-        let filler = Filler::create(client, cluster, next_index, true).await.map_err(convert_error)?;
+        let filler = Filler::create(client, cluster, next_index, Some(Coding::Automatic))
+            .await
+            .map_err(convert_error)?;
         for record_index in 0..RECORD_COUNT_AFTER_DELETION {
             if record_index == offered_bytes / RECORD_BYTES {
                 self.expand_disks((RECORD_COUNT_AFTER_DELETION - record_index) * RECORD_BYTES).await?;
