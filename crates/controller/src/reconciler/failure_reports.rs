@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stripefs_controller_state::command::object::ObjectChange;
+use stripefs_controller_state::command::object::{MemberChoice, ObjectChange};
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica};
 use stripefs_layout::{BootTime, Epoch, ReplicaId, ServerId, TargetId};
 use stripefs_planning::cluster::{ClusterMap, TICK_INTERVAL};
@@ -12,15 +12,15 @@ use stripefs_planning::hash::hash_pair;
 use stripefs_planning::trust::{awaits_read_only_lease, awaits_survivor_heartbeat, find_domain_conflict};
 use stripefs_protocol::metadata::{Problem, ProblemReport, RouteFailure};
 use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::CallError;
 
+use super::remedy_backoff::RemedyBackoff;
 use super::replacement_size::awaits_object_size;
 use super::{Backoff, ObjectTracker, Reconciler, Step, WorkKind};
 
 /// Reports are repeated while their cause lasts.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
-/// Keeps one badly connected client from stalling an object's other clients.
-const ROLE_SWAP_INTERVAL: Duration = Duration::from_secs(2);
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
 
 /// The last server that a client of the file could not reach.
@@ -73,7 +73,9 @@ pub struct FailureReports {
     has_waiting_client: bool,
     /// Counts the epochs since the last activation.
     backoff: Backoff,
-    next_role_swap: BootTime,
+    role_swaps: RemedyBackoff,
+    /// Of members whose whole server is slow.
+    slow_member_replacements: RemedyBackoff,
     /// The server that the last role swap took the primary from.
     demoted_server: Option<ServerId>,
 }
@@ -119,6 +121,9 @@ impl Reconciler {
         }
         let heartbeat_count = cluster.get_server(replica.target).heartbeat_count;
         let tracker = self.get_tracker(object);
+        if kind == FailureKind::PrimaryUnreachable {
+            tracker.reports.role_swaps.record_symptom(time);
+        }
         let entries = &mut tracker.reports.entries;
         match entries.iter_mut().find(|entry| entry.replica == id && entry.kind == kind) {
             Some(entry) => entry.time = time,
@@ -315,8 +320,19 @@ impl Reconciler {
                 tracing::debug!(file = %step.file, object = %object.id, ?failures, ?plan, "reconfiguring");
                 reports.backoff.record_failure(step.now);
                 if failures.needs_other_primary {
-                    reports.next_role_swap = step.now + ROLE_SWAP_INTERVAL;
-                    reports.demoted_server = Some(cluster.get_server_id(object.get_primary().target));
+                    let server = Some(cluster.get_server_id(object.get_primary().target));
+                    if std::mem::replace(&mut reports.demoted_server, server) == server {
+                        reports.role_swaps = RemedyBackoff::default();
+                    }
+                    reports.role_swaps.record_remedy(step.now);
+                }
+                let is_replaced =
+                    |member: &Replica| !plan.members.contains(&MemberChoice::Existing(member.id));
+                if object
+                    .list_members()
+                    .any(|member| cluster.is_on_slow_server(member.target) && is_replaced(member))
+                {
+                    reports.slow_member_replacements.record_remedy(step.now);
                 }
                 tracker.is_reconfiguring = true;
                 let change = match failures.ended_epochs.is_empty() {
@@ -382,13 +398,20 @@ fn collect_failures(
     // The timer also keeps the reconciler, and with it the rate limit, alive.
     let primary = object.get_primary();
     // Only a migration returns the primary to the server that it just left, so that is no oscillation.
-    let may_swap_roles = step.is_due(reports.next_role_swap)
+    let may_swap_roles = step.is_due(reports.role_swaps.get_next_time())
         || reports.demoted_server == Some(cluster.get_server_id(primary.target));
     failures.needs_other_primary = may_swap_roles
         && avoided_server.is_some_and(|avoided| {
             avoided.applies_to(cluster, primary.target, now)
                 && cluster.get_server(primary.target).heartbeat_count > avoided.heartbeat_count
         });
+    if object.list_members().any(|member| cluster.is_on_slow_server(member.target)) {
+        reports.slow_member_replacements.record_symptom(now);
+        failures.keeps_slow_servers = !step.is_due(reports.slow_member_replacements.get_next_time());
+        if failures.keeps_slow_servers {
+            step.is_due(now + SILENCE_TIMEOUT);
+        }
+    }
     reports.entries.retain(|entry| now - entry.time < REPORT_LIFETIME);
     reports.has_waiting_client &= !reports.entries.is_empty();
     failures.has_waiting_client = reports.has_waiting_client;

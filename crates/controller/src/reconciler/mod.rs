@@ -27,6 +27,7 @@ mod liveness;
 mod mailbox;
 mod migration;
 mod recode;
+mod remedy_backoff;
 mod repack;
 mod replacement_size;
 mod restripe;

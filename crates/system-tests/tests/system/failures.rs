@@ -3,6 +3,7 @@
 mod data_links;
 mod lost_history;
 mod object_health;
+mod overloaded_primaries;
 mod power_loss;
 mod read_only_write_sets;
 mod rollbacks;
