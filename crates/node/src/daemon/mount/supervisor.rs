@@ -32,6 +32,8 @@ const WORKER_STOP_TIMEOUT: Duration = Duration::from_secs(3);
 const WORKER_START_TIMEOUT: Duration = Duration::from_secs(30);
 /// Once its leases have ended, a worker is replaced after this much silence.
 const MIN_SILENCE: Duration = Duration::from_millis(300);
+/// Replaces `WORKER_SILENCE_TIMEOUT` for a worker that is short of CPU time, since its successor would need more.
+const BUSY_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Failures of workers that have run for less than this count as consecutive.
 const STABLE_RUN_TIME: Duration = Duration::from_secs(10);
 /// After this many consecutive failures, a resent request may be their cause, so it is aborted instead.
@@ -169,7 +171,7 @@ impl Watchdog {
     }
 
     /// Counts one tick, and returns whether the worker must be replaced.
-    fn check_heartbeat(&mut self, memory: &SharedMemory) -> bool {
+    fn check_heartbeat(&mut self, memory: &SharedMemory, is_runnable: impl Fn() -> bool) -> bool {
         let header = memory.get_header();
         let count = header.heartbeat_count.load(Ordering::SeqCst);
         let has_heartbeat = std::mem::replace(&mut self.heartbeat_count, count) != count;
@@ -178,7 +180,9 @@ impl Watchdog {
             && self.runtime.get_boot_time().0 >= header.lease_deadline.load(Ordering::SeqCst);
         // Without resending, a kill fails the calls in flight. Only a wrong answer is worse.
         may_be_stale && self.silence >= MIN_SILENCE
-            || self.can_resend && self.silence >= WORKER_SILENCE_TIMEOUT
+            || self.can_resend
+                && self.silence >= WORKER_SILENCE_TIMEOUT
+                && (self.silence >= BUSY_SILENCE_TIMEOUT || !is_runnable())
     }
 
     /// Returns the worker's next message. Dropping the call loses none.
@@ -193,7 +197,7 @@ impl Watchdog {
                 result = worker.receive_message() => return result,
                 _ = self.ticks.tick() => {}
             }
-            if self.check_heartbeat(memory) {
+            if self.check_heartbeat(memory, || worker.is_runnable()) {
                 return Err(WorkerEnd::Unresponsive);
             } else if self.silence >= MIN_SILENCE && worker.is_exiting() {
                 return Err(WorkerEnd::Killed);
@@ -356,5 +360,26 @@ impl Supervisor {
             }
         }
         Err(MountError::Busy(self.description.get_mount_point()).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the silence after which a worker is replaced.
+    fn measure_silence(memory: &SharedMemory, is_runnable: bool) -> Duration {
+        let mut watchdog = Watchdog::new(Runtime::from_tokio(tokio::runtime::Handle::current()), true);
+        while !watchdog.check_heartbeat(memory, || is_runnable) {}
+        watchdog.silence
+    }
+
+    #[tokio::test]
+    async fn a_worker_that_waits_for_a_cpu_stays_unless_its_pages_may_be_stale() {
+        let memory = SharedMemory::create().unwrap();
+        assert_eq!(measure_silence(&memory, false), WORKER_SILENCE_TIMEOUT);
+        assert_eq!(measure_silence(&memory, true), BUSY_SILENCE_TIMEOUT);
+        memory.get_header().readable_handle_count.store(1, Ordering::SeqCst);
+        assert_eq!(measure_silence(&memory, true), MIN_SILENCE);
     }
 }

@@ -108,6 +108,11 @@ impl WorkerProcess {
         read_thread_state(Path::new(&format!("/proc/{}", self.id))) == Some('Z')
     }
 
+    /// Returns whether a thread runs, or waits for a CPU.
+    pub fn is_runnable(&self) -> bool {
+        !self.have_all_threads_state("SDTtZXI")
+    }
+
     /// Kills the process, and returns once it can neither run nor read a request.
     pub async fn kill(&mut self) {
         // SIGKILL would fail a request that the kernel is copying, whereas SIGSTOP waits for the system call's end.
