@@ -85,6 +85,18 @@ mod tests {
     }
 
     #[test]
+    fn a_surplus_fragment_changes_no_other() {
+        for (data_count, parity_count) in GEOMETRIES {
+            let encode =
+                |parity_count| encode_fragments(&create_data(4097), Geometry { data_count, parity_count });
+            assert_eq!(
+                encode(parity_count + 1).unwrap().split_last().unwrap().1,
+                encode(parity_count).unwrap()
+            );
+        }
+    }
+
+    #[test]
     fn any_data_count_of_fragments_decode_and_fewer_do_not() {
         let geometry = Geometry { data_count: 5, parity_count: 2 };
         let fragments = encode_fragments(&create_data(10_003), geometry).unwrap();

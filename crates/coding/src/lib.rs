@@ -8,6 +8,7 @@
 //! | `load` | What this node knows about each target's load, and its budget for hedges |
 //! | `group_window` | Keeps a client on a few of a wide file's groups |
 //! | `writer` | Stores a codeword on the least loaded shards of a group |
+//! | `surplus` | Decides when a codeword gets a further parity fragment, and frees it |
 //! | `reader` | Reads data fragments, and decodes those that are missing or late |
 //! | `fragment_cache` | Reads a fragment once for all of its small records |
 
@@ -18,6 +19,7 @@ mod fragment_cache;
 mod group_window;
 mod load;
 mod reader;
+mod surplus;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -42,6 +44,7 @@ pub use writer::{Codeword, accepts_fragment, get_data_count, is_referable};
 use crate::fragment_cache::FragmentCache;
 use crate::group_window::GroupWindow;
 use crate::load::{Direction, LoadTable, PendingTransfer};
+use crate::surplus::SurplusPolicy;
 
 /// A transfer is late once it has taken this many times as long as comparable ones.
 const LATENESS_FACTOR: u32 = 3;
@@ -49,6 +52,11 @@ const LATENESS_FACTOR: u32 = 3;
 const MIN_LATENESS: Duration = Duration::from_millis(50);
 /// A late transfer waits this long for the hedge budget, so that a stalled disk cannot stall a call.
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+
+/// Returns when a transfer is late, if comparable ones took `typical`.
+fn compute_hedge_delay(typical: Duration) -> Duration {
+    (typical * LATENESS_FACTOR).max(typical + MIN_LATENESS)
+}
 
 /// One object's access to its file's shards, in one generation.
 #[derive(Clone, Copy)]
@@ -86,6 +94,7 @@ pub struct ShardClient {
     runtime: Runtime,
     transport: Arc<dyn Transport>,
     loads: Arc<Mutex<LoadTable>>,
+    surplus_policy: Arc<Mutex<SurplusPolicy>>,
     group_window: Mutex<GroupWindow>,
     fragment_cache: Mutex<FragmentCache>,
     /// The node's inline writes use them too.
@@ -99,6 +108,7 @@ impl ShardClient {
             runtime,
             transport,
             loads: Arc::default(),
+            surplus_policy: Arc::default(),
             group_window: Mutex::default(),
             fragment_cache: Mutex::default(),
         }
@@ -135,17 +145,22 @@ impl ShardClient {
         PendingTransfer::new(self, target, Direction::Read, size).track_reply(read)
     }
 
+    /// Returns about how many codewords of `group`'s code this node is storing.
+    pub fn count_running_codewords(&self, group: &CodingGroup) -> u64 {
+        let fragment_count = group.geometry.get_fragment_count() as u64;
+        self.loads.lock().count_pending_writes().div_ceil(fragment_count.max(1))
+    }
+
     /// Returns the index of the first of `groups` to consider for a codeword.
     fn choose_group_index(&self, groups: &[CodingGroup]) -> Option<usize> {
-        let fragment_count = groups.first()?.geometry.get_fragment_count() as u64;
-        let running_count = self.loads.lock().count_pending_writes().div_ceil(fragment_count.max(1));
+        let running_count = self.count_running_codewords(groups.first()?);
         self.group_window.lock().choose_index(groups.len(), running_count, self.runtime.get_random())
     }
 
     /// Returns when `size` bytes may be transferred again, for a transfer that has run for `elapsed` where
     /// comparable ones took `typical`.
     async fn wait_for_hedge(&self, typical: Duration, elapsed: Duration, size: u64) {
-        let limit = (typical * LATENESS_FACTOR).max(typical + MIN_LATENESS);
+        let limit = compute_hedge_delay(typical);
         self.runtime.sleep(limit.saturating_sub(elapsed)).await;
         if !self.loads.lock().take_hedge_credit(size) {
             self.runtime.sleep((limit + MAX_HEDGE_DELAY).saturating_sub(elapsed.max(limit))).await;

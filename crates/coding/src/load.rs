@@ -40,6 +40,10 @@ const REFUSAL_MEMORY: Duration = Duration::from_secs(3600);
 const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
 /// With this many times the free space of a full target, another one is not about to be full too.
 const AMPLE_SPACE_FACTOR: u64 = 16;
+/// A surplus needs space for this many fragments on each shard, since a sync may have to store the late one.
+const SURPLUS_SPACE_FACTOR: u64 = 1024;
+/// A spare with a transfer of this many mean latencies would answer too late.
+const SURPLUS_AGE_FACTOR: u32 = 2;
 /// Hedges add at most one byte in this many.
 const BYTES_PER_HEDGED_BYTE: u64 = 25;
 const MAX_HEDGE_CREDIT_BYTES: u64 = 64 << 20;
@@ -86,6 +90,7 @@ struct TargetLoad {
     /// What other nodes had queued at `report_time`.
     foreign_bytes: u64,
     report_time: BootTime,
+    has_report: bool,
     /// Consecutive transfers that failed.
     failure_count: u32,
     avoidance_end: BootTime,
@@ -243,6 +248,19 @@ impl LoadTable {
         loads.filter(|load| load.available_bytes >= bytes).count() >= group.geometry.get_fragment_count()
     }
 
+    /// Returns whether `spare` keeps up with the other shards, and no shard of `group` is about to lack space.
+    pub fn accepts_surplus(&self, group: &CodingGroup, spare: &ShardRoute, size: u64, now: BootTime) -> bool {
+        let get_load = |route: &ShardRoute| self.targets.get(&route.location.target);
+        // This also bounds the transfers that continue after their writes have returned.
+        let max_age = self.get_mean_latency(Direction::Write).unwrap_or_default() * SURPLUS_AGE_FACTOR;
+        let mut reported = group.shards.iter().filter_map(get_load).filter(|load| load.has_report);
+        !self.has_recent_refusal(now)
+            && get_load(spare).is_none_or(|load| {
+                load.transfers[Direction::Write as usize].meter.get_queue_age(now) <= max_age
+            })
+            && reported.all(|load| load.available_bytes / SURPLUS_SPACE_FACTOR >= size)
+    }
+
     pub fn record_success(&mut self, target: TargetId, size: u64) {
         self.targets.entry(target).or_default().failure_count = 0;
         self.hedge_credit_bytes =
@@ -251,7 +269,7 @@ impl LoadTable {
 
     pub fn record_report(&mut self, target: TargetId, report: ShardLoad, now: BootTime) {
         let load = self.targets.entry(target).or_default();
-        (load.full_start, load.available_bytes) = (None, report.available_bytes);
+        (load.full_start, load.available_bytes, load.has_report) = (None, report.available_bytes, true);
         (load.foreign_bytes, load.report_time) =
             (report.queued_bytes.saturating_sub(load.count_pending_bytes()), now);
     }

@@ -12,8 +12,8 @@ use futures::stream::FuturesUnordered;
 use stripefs_layout::{BootTime, Generation, Geometry, ObjectId, ShardId};
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{
-    CodewordId, CodingGroup, FragmentKey, FragmentPlacement, FreeFragments, PutFragment, Reference,
-    ReferenceSlice, SHARED_OWNER, ShardRoute,
+    CodewordId, CodingGroup, FragmentKey, FragmentPlacement, FreeFragments, FreeSurplusFragment, PutFragment,
+    Reference, ReferenceSlice, SHARED_OWNER, ShardRoute,
 };
 use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::storage::StorageError;
@@ -21,6 +21,7 @@ use stripefs_rpc::{CallError, Lane, ReplyTiming};
 
 use crate::codec::encode_fragments;
 use crate::load::{Direction, FREE_TIMEOUT, PendingTransfer, Rank, SPEED_CHECK_INTERVAL};
+use crate::surplus::{CodewordTiming, FragmentReply, PendingSurplus};
 use crate::{FragmentChecksums, MAX_HEDGE_DELAY, ShardAccess, ShardClient};
 
 /// A write stays inline after this many codewords have failed.
@@ -38,7 +39,13 @@ pub struct Codeword {
     first_shard: ShardId,
     geometry: Geometry,
     length: u32,
+    /// The regular ones.
     fragments: Vec<Payload>,
+    /// The parity after `fragments`. Only the first attempt sends it.
+    surplus: Option<Payload>,
+    /// The first attempt's shards by fragment index, and then those for replacements.
+    planned_shards: Vec<ShardId>,
+    /// Of the regular fragments that are known to be durable.
     placements: Vec<Option<FragmentPlacement>>,
     /// The time in which a majority of the fragments was first stored.
     typical_latency: Option<Duration>,
@@ -72,9 +79,39 @@ impl Codeword {
         u64::from(self.length) * unstored_count as u64 / self.placements.len() as u64
     }
 
-    /// Returns `None` unless every fragment is durable.
-    fn get_slice(&self) -> Option<ReferenceSlice> {
-        let fragments = self.placements.iter().copied().collect::<Option<_>>()?;
+    /// Returns `None` unless every regular fragment is durable. So `surplus` need not be.
+    fn get_slice(&self, surplus: Option<FragmentPlacement>) -> Option<ReferenceSlice> {
+        let mut fragments: Vec<_> = self.placements.iter().copied().collect::<Option<_>>()?;
+        fragments.extend(surplus.filter(|surplus| !self.is_placed_on(surplus.shard)));
+        Some(self.create_slice(fragments))
+    }
+
+    /// Returns a slice that has the durable `surplus`, and a running transfer in place of the one regular fragment that is not
+    /// durable. Also returns that transfer.
+    fn get_slice_with_surplus(
+        &self,
+        surplus: FragmentPlacement,
+        running: &[(usize, &ShardRoute)],
+    ) -> Option<(ReferenceSlice, (usize, ShardId))> {
+        let is_late = |(index, route): &&(usize, &ShardRoute)| {
+            self.placements[*index].is_none() && route.shard != surplus.shard
+        };
+        let &(index, route) = running.iter().find(is_late).filter(|_| !self.is_placed_on(surplus.shard))?;
+        let mut placements = self.placements.clone();
+        placements[index] = Some(FragmentPlacement {
+            shard: route.shard,
+            checksum: self.fragments[index].checksum,
+            ..surplus
+        });
+        let fragments = placements.into_iter().chain([Some(surplus)]).collect::<Option<_>>()?;
+        Some((self.create_slice(fragments), (index, route.shard)))
+    }
+
+    fn create_key(&self, index: usize, stamp: Generation) -> FragmentKey {
+        FragmentKey { object: self.object, codeword: self.id, index: index as u8, stamp }
+    }
+
+    fn create_slice(&self, fragments: Vec<FragmentPlacement>) -> ReferenceSlice {
         let reference = Reference {
             codeword: self.id,
             is_shared: self.object == SHARED_OWNER,
@@ -82,7 +119,7 @@ impl Codeword {
             length: self.length,
             fragments,
         };
-        Some(ReferenceSlice { reference: Arc::new(reference), range: 0..self.length })
+        ReferenceSlice { reference: Arc::new(reference), range: 0..self.length }
     }
 
     fn is_placed_on(&self, shard: ShardId) -> bool {
@@ -177,6 +214,26 @@ impl ShardClient {
         None
     }
 
+    /// Encodes `data`, and returns the slice that [`Self::store_data_until_fenced`] returns for that codeword unless a shard
+    /// fails or is hedged. Returns `None` if the write must wait for frees, or stay inline.
+    pub fn plan_codeword(
+        &self,
+        access: ShardAccess,
+        stamp: Generation,
+        data: (&Bytes, &FragmentChecksums),
+    ) -> Option<(Codeword, ReferenceSlice)> {
+        if self.loads.lock().awaits_frees(access.groups, self.runtime.get_boot_time()) {
+            return None;
+        }
+        let codeword = self.encode_data(access, data, &[])?;
+        let payloads = codeword.fragments.iter().chain(&codeword.surplus);
+        let create_placement =
+            |(data, &shard): (&Payload, _)| FragmentPlacement { shard, stamp, checksum: data.checksum };
+        let slice =
+            codeword.create_slice(payloads.zip(&codeword.planned_shards).map(create_placement).collect());
+        Some((codeword, slice))
+    }
+
     /// Returns whether it has waited. A narrower code or whole copies would take more space for good, and so fill the
     /// pool further.
     async fn wait_for_frees(&self, groups: &[CodingGroup], deadline: BootTime) -> bool {
@@ -210,14 +267,24 @@ impl ShardClient {
                 // A write ends with its slowest fragment.
                 let (rank, _) = *shards[..geometry.get_fragment_count()].last()?;
                 (data_count >= MIN_DATA_COUNT && !failed_codes.contains(&(first_shard, geometry)))
-                    .then_some(((Reverse(data_count), rank), first_shard, geometry))
+                    .then_some(((Reverse(data_count), rank), first_shard, geometry, group, shards))
             };
         let choices = after.iter().chain(before).filter_map(rate_group).take(2);
-        let (_, first_shard, geometry) = choices.min_by_key(|choice| choice.0)?;
+        let (_, first_shard, geometry, group, shards) = choices.min_by_key(|choice| choice.0)?;
+        let has_surplus = access.capability.is_some()
+            && self.surplus_policy.lock().is_beneficial()
+            && shards.get(geometry.get_fragment_count()).is_some_and(|(_, spare)| {
+                let size = (data.len() / usize::from(geometry.data_count)) as u64;
+                self.loads.lock().accepts_surplus(group, spare, size, self.runtime.get_boot_time())
+            });
+        // A further parity fragment leaves the others as they are.
+        let sent_geometry =
+            Geometry { parity_count: geometry.parity_count + u8::from(has_surplus), ..geometry };
         let create_payload =
             |(index, data)| checksums.create_payload(geometry.data_count.into(), index, data);
-        let fragments: Vec<_> =
-            encode_fragments(data, geometry)?.into_iter().enumerate().map(create_payload).collect();
+        let mut fragments: Vec<_> =
+            encode_fragments(data, sent_geometry)?.into_iter().enumerate().map(create_payload).collect();
+        let surplus = fragments.pop_if(|_| has_surplus);
         let id = u128::from(self.runtime.get_random()) << 64 | u128::from(self.runtime.get_random());
         Some(Codeword {
             id: CodewordId(id.to_le_bytes()),
@@ -227,6 +294,8 @@ impl ShardClient {
             length: data.len().try_into().ok()?,
             placements: vec![None; fragments.len()],
             fragments,
+            surplus,
+            planned_shards: shards.iter().map(|(_, route)| route.shard).collect(),
             typical_latency: None,
             fenced_stamp: None,
             was_sent: false,
@@ -269,6 +338,8 @@ impl ShardClient {
         }
         let mut unused: Vec<_> = self.rank_shards(group).into_iter().rev().map(|(_, route)| route).collect();
         unused.retain(|route| !codeword.is_placed_on(route.shard));
+        let planned_shards = std::mem::take(&mut codeword.planned_shards);
+        unused.sort_by_key(|route| planned_shards.iter().rev().position(|shard| *shard == route.shard));
         let missing: Vec<_> =
             (0..codeword.fragments.len()).filter(|&index| codeword.placements[index].is_none()).collect();
         if unused.len() < missing.len() {
@@ -276,10 +347,16 @@ impl ShardClient {
         }
         let fragment_size = codeword.fragments[0].data.len() as u64;
         let mut is_repeated = codeword.was_sent || codeword.is_replacement;
+        let (start_time, mut calls) = (self.runtime.get_boot_time(), FuturesUnordered::new());
+        let mut timing = (!codeword.was_sent).then(|| CodewordTiming::new(start_time));
         if std::mem::replace(&mut codeword.was_sent, true) {
             self.credits.record_resend(missing.len() as u64 * fragment_size);
         }
-        let (start_time, mut calls) = (self.runtime.get_boot_time(), FuturesUnordered::new());
+        let surplus_index = codeword.fragments.len();
+        // Its shard stays in `unused`, because a regular fragment that fails or is hedged takes precedence there.
+        let spare = unused.iter().rev().nth(missing.len()).copied();
+        let mut unsent_surplus = codeword.surplus.take().zip(spare).zip(access.capability);
+        let (mut surplus, mut surplus_placement) = (None, None);
         // Each running call's fragment index and shard, the oldest first.
         let mut running = Vec::new();
         // A failed hedge of a call to one of these is replaced at once, so that hedge delays do not add up.
@@ -302,17 +379,47 @@ impl ShardClient {
                     return None;
                 };
                 running.push((index, route));
-                let key =
-                    FragmentKey { object: codeword.object, codeword: codeword.id, index: index as u8, stamp };
-                let data = codeword.fragments[index].clone();
-                let put =
-                    self.put_fragment(access, (group, route), (key, data), is_repeated, is_withdrawn.clone());
-                calls.push(async move { (index, route.shard, put.await) });
+                let fragment = (codeword.create_key(index, stamp), codeword.fragments[index].clone());
+                calls.push(self.put_fragment(
+                    access,
+                    (group, route),
+                    fragment,
+                    is_repeated,
+                    is_withdrawn.clone(),
+                ));
+            }
+            if let Some(((data, route), capability)) = unsent_surplus.take() {
+                let (key, location) = (codeword.create_key(surplus_index, stamp), route.location);
+                self.credits.record_resend(fragment_size);
+                surplus = Some((
+                    FreeSurplusFragment { location, capability, key },
+                    FragmentPlacement { shard: route.shard, stamp, checksum: data.checksum },
+                ));
+                calls.push(self.put_fragment(
+                    access,
+                    (group, route),
+                    (key, data),
+                    is_repeated,
+                    is_withdrawn.clone(),
+                ));
             }
             is_repeated = true;
             let stored_count = codeword.placements.iter().flatten().count();
-            if stored_count == codeword.placements.len() {
-                return codeword.get_slice();
+            // The reference is the planned one, whichever fragment is last.
+            if let Some(slice) = codeword.get_slice(surplus.as_ref().map(|(_, placement)| *placement)) {
+                timing.inspect(|timing| self.record_timing(timing));
+                if let Some((free, placement)) = surplus {
+                    let awaited = surplus_placement.is_none().then_some((surplus_index, placement.shard));
+                    self.free_surplus(access, PendingSurplus { free, awaited, timing: None }, calls);
+                }
+                return Some(slice);
+            }
+            if let Some(placement) = surplus_placement.filter(|_| !codeword.is_fenced(stamp))
+                && let Some((slice, late)) = codeword.get_slice_with_surplus(placement, &running)
+                && let Some((free, _)) = surplus
+            {
+                self.free_surplus(access, PendingSurplus { free, awaited: Some(late), timing }, calls);
+                return Some(slice);
             }
             if CodingDefect::SendReferenceEarly.is_injected()
                 && stored_count >= codeword.geometry.data_count.into()
@@ -325,7 +432,7 @@ impl ShardClient {
                         checksum,
                     });
                 }
-                return codeword.get_slice();
+                return codeword.get_slice(None);
             }
             // The next attempt continues with the fragments that the fence leaves valid, so they are worth waiting for.
             if codeword.is_fenced(stamp)
@@ -352,15 +459,21 @@ impl ShardClient {
                 .map(|typical| self.wait_for_hedge(typical.max(min_typical), now - hedge_time, size));
             tokio::select! {
                 biased;
-                Some((index, shard, result)) = calls.next() => {
+                Some(FragmentReply { index, shard, time, result }) = calls.next() => {
+                    if index == surplus_index {
+                        surplus.take_if(|_| result.is_err());
+                        surplus_placement = surplus.as_ref().map(|(_, placement)| *placement);
+                        continue;
+                    }
                     running.retain(|(_, route)| route.shard != shard);
                     if let Err(CallError::Service(StorageError::FragmentFenced { .. })) = result {
                         codeword.fenced_stamp = Some(stamp);
                     }
                     if codeword.placements[index].is_some() {
                         continue;
-                    } else if let Ok(link_wait) = result {
-                        codeword.link_wait += link_wait;
+                    } else if let Ok(reply_timing) = result {
+                        codeword.link_wait += reply_timing.map_or(Duration::ZERO, |timing| timing.queue_time);
+                        timing.iter_mut().for_each(|timing| timing.record_reply(time, reply_timing));
                         let checksum = codeword.fragments[index].checksum;
                         codeword.placements[index] = Some(FragmentPlacement { shard, stamp, checksum });
                     } else if running.iter().all(|(other, route)| *other != index || late_shards.contains(&route.shard)) {
@@ -404,8 +517,8 @@ impl ShardClient {
 
     /// Deletes the fragments with `stamp` of a codeword that no mutation will refer to.
     async fn free_fragments(&self, group: &CodingGroup, stamp: Generation, codeword: &Codeword) {
-        let create_key = |index| FragmentKey { object: codeword.object, codeword: codeword.id, index, stamp };
-        let keys: Vec<_> = (0..=u8::MAX).take(codeword.fragments.len()).map(create_key).collect();
+        let keys: Vec<_> =
+            (0..codeword.fragments.len()).map(|index| codeword.create_key(index, stamp)).collect();
         let calls =
             group.shards.iter().filter(|route| !route.is_avoided).map(|&ShardRoute { location, .. }| {
                 let call = FreeFragments { location, keys: keys.clone(), parts: Vec::new() };
@@ -414,7 +527,7 @@ impl ShardClient {
         _ = self.runtime.run_with_timeout(MAX_HEDGE_DELAY, join_all(calls)).await;
     }
 
-    /// Queues the fragment before it returns. Once the fragment is durable, the result is its wait for the link.
+    /// Queues the fragment before it returns.
     fn put_fragment(
         &self,
         access: ShardAccess,
@@ -422,7 +535,7 @@ impl ShardClient {
         (key, data): (FragmentKey, Payload),
         is_repeated: bool,
         is_withdrawn: Arc<AtomicBool>,
-    ) -> impl Future<Output = Result<Duration, CallError<StorageError>>> + use<'_> {
+    ) -> impl Future<Output = FragmentReply> + use<> {
         let (location, size) = (route.location, data.data.len() as u64);
         let mut transfer = PendingTransfer::new(self, location.target, Direction::Write, size);
         transfer.is_withdrawn = Some(is_withdrawn);
@@ -439,11 +552,11 @@ impl ShardClient {
         // A flow of its own keeps a repetition from waiting for the link a second time.
         options.flow.client = u64::from(is_repeated);
         let reply = self.transport.transfer_data(location.address, options, call);
-        let reply = transfer.track_reply(reply);
+        let (reply, shard) = (transfer.track_reply(reply), route.shard);
+        let (loads, runtime) = (self.loads.clone(), self.runtime.clone());
         async move {
             let result = reply.await;
-            let link_wait = ReplyTiming::get_last().map_or(Duration::ZERO, |timing| timing.queue_time);
-            let (mut loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
+            let (timing, mut loads, now) = (ReplyTiming::get_last(), loads.lock(), runtime.get_boot_time());
             match result {
                 Ok(report) => {
                     loads.record_success(location.target, size);
@@ -456,7 +569,7 @@ impl ShardClient {
                 Err(CallError::Service(StorageError::NoSpace)) => loads.record_no_space(location.target, now),
                 Err(_) => loads.record_failure(location.target, now),
             }
-            result.map(|_| link_wait)
+            FragmentReply { index: key.index.into(), shard, time: now, result: result.map(|_| timing) }
         }
     }
 }

@@ -49,7 +49,8 @@ pub struct Reference {
     pub data_count: u8,
     /// The length of the data.
     pub length: u32,
-    /// By fragment index, on distinct shards of one group.
+    /// By fragment index, on distinct shards of one group. One beyond [`CodingGroup::count_required_fragments`] is the
+    /// **surplus**: further parity that stands in for a late regular fragment, and is deleted once all of those exist.
     pub fragments: Vec<FragmentPlacement>,
 }
 
@@ -117,6 +118,13 @@ pub struct CodingGroup {
     pub is_frozen: bool,
     /// These shards and the file's primaries are not all in one pool.
     pub spans_pools: bool,
+}
+
+impl CodingGroup {
+    /// Returns how many fragments of `reference` are durable at full redundancy. Any that many will do.
+    pub fn count_required_fragments(&self, reference: &Reference) -> usize {
+        usize::from(reference.data_count) + usize::from(self.geometry.parity_count)
+    }
 }
 
 /// Which writes give a file its groups. Small files never pay for shards.
@@ -206,6 +214,16 @@ pub struct FreeFragments {
     pub keys: Vec<FragmentKey>,
     /// The shard deletes each of these fragments once such parts cover its codeword.
     pub parts: Vec<DeadPart>,
+}
+
+/// From a codeword's writer: all regular fragments are durable, so this surplus one is not needed.
+/// It is refused below the shard's fence, where a sync decides.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FreeSurplusFragment {
+    pub location: ReplicaLocation,
+    /// As in [`PutFragment`].
+    pub capability: Capability,
+    pub key: FragmentKey,
 }
 
 /// Bytes of a shared codeword to which no committed extent refers, and none ever will.

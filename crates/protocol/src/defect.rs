@@ -49,6 +49,10 @@ pub enum CodingDefect {
     RecodeChangedRange,
     /// A recode ends with its first object.
     FinishPartialRecode,
+    /// A sync deletes a surplus fragment although a regular one is missing.
+    DeleteNeededSurplus,
+    /// A writer frees a surplus fragment before the last regular one is durable.
+    FreeSurplusEarly,
 }
 
 impl CodingDefect {

@@ -17,8 +17,8 @@ use crate::backing::{Backing, FillObject, FillStatus, MapBacking, MapReplica};
 use crate::backup::{AccessBackups, BackupId, FindNewestBackup};
 use crate::coding::ReferenceSlice;
 use crate::coding::{
-    CodingGroup, FreeFragments, ListReferences, LocateFragments, PutFragment, ReadFragment, ReferencePage,
-    ShardLoad, SyncShard, SyncStatus,
+    CodingGroup, FreeFragments, FreeSurplusFragment, ListReferences, LocateFragments, PutFragment,
+    ReadFragment, ReferencePage, ShardLoad, SyncShard, SyncStatus,
 };
 use crate::history::{CommittedPrefix, Data, Extent, ObjectAttributes, WriteId, WriteTable};
 use crate::import::ProbeSource;
@@ -90,6 +90,8 @@ define_requests! {
         // From the controller.
         ProbeSource => (),
         FindIncompleteCopies => Vec<ArchiveCopyId>,
+        // From clients.
+        FreeSurplusFragment => (),
     }
 }
 

@@ -99,15 +99,16 @@ impl Cluster {
         let max_lost_disk_count = if storage_count > 5 && random.draw_bool(0.35) { 2 } else { 1 };
         let tier = MemoryTier::new(executor.start_process("tier").get_runtime());
         tier.set_faults(HEALTHY_TIER);
+        let observer = Arc::<DiskObserver>::default();
         let cluster = Arc::new(Self {
             executor: executor.clone(),
-            network: Network::new(executor, defect == Some(Defect::SkipSessionClose)),
+            network: Network::new(executor, observer.clone(), defect == Some(Defect::SkipSessionClose)),
             recorder: recorder.clone(),
             consensus: MemoryCluster::new(
                 Arc::new(MetadataStateMachine),
                 &list_metadata_addresses(metadata_count),
             ),
-            observer: Arc::default(),
+            observer,
             tier,
             source: MemoryTree::default(),
             metadata_count,

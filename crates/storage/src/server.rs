@@ -9,7 +9,7 @@ use stripefs_flow::{Credit, CreditPool, Flow, PoolUsage};
 use stripefs_layout::{ClusterVersion, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
 use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapBacking, MapReplica};
-use stripefs_protocol::coding::{Content, FreeFragments, LocateFragments, SyncShard};
+use stripefs_protocol::coding::{Content, FreeFragments, FreeSurplusFragment, LocateFragments, SyncShard};
 use stripefs_protocol::history::Entry;
 use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::metadata::DiskHealth;
@@ -407,6 +407,14 @@ impl Service for StorageServer {
                     }
                     Err(error) => respond_with_error(responder, error),
                 }
+            }
+            StorageRequest::FreeSurplusFragment(call) if is_signed(&call.capability) => {
+                self.spawn_call::<FreeSurplusFragment, _>(call.location.target, responder, |target| {
+                    shards::free_surplus_fragment(target, call)
+                });
+            }
+            StorageRequest::FreeSurplusFragment(_) => {
+                respond_with_error(responder, StorageError::PermissionDenied)
             }
             StorageRequest::ListReferences(call) => {
                 let continuation = Continuation::ListReferences(call.offset, call.shard);

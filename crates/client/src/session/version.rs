@@ -48,6 +48,9 @@ impl Context {
             if let Ok(committed) = reply {
                 let mut known = link.cluster_version.lock();
                 (*known, reported_term) = (committed.version.max(*known), committed.leader_term);
+                if known.is_current() {
+                    self.shards.permit_surplus_fragments();
+                }
             }
             let next_leader = async {
                 while *link.leader_term.lock() <= reported_term {

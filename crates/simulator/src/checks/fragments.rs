@@ -8,7 +8,7 @@ use reed_solomon_erasure::galois_8::ReedSolomon;
 use stripefs_client::Client;
 use stripefs_engine::Store;
 use stripefs_layout::{ObjectId, ShardId};
-use stripefs_protocol::coding::{FragmentKey, Reference};
+use stripefs_protocol::coding::{FragmentKey, FragmentPlacement, Reference};
 use stripefs_protocol::compute_checksum;
 use stripefs_protocol::metadata::ServerState;
 
@@ -24,6 +24,12 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 impl CodedFile {
     fn list_holders(&self, shard: ShardId, key: FragmentKey) -> impl Iterator<Item = &StoredShard> {
         self.shards.get(&shard).into_iter().flatten().filter(move |stored| stored.keys.contains(&key))
+    }
+
+    /// Returns k + m, which excludes a surplus fragment.
+    fn count_required_fragments(&self, reference: &Reference) -> usize {
+        let parity_count = self.parity_counts.get(&reference.fragments[0].shard);
+        parity_count.map_or(reference.fragments.len(), |count| usize::from(reference.data_count) + count)
     }
 
     /// Returns how many fragments of `reference` are on distinct servers for which `is_usable` holds.
@@ -54,7 +60,8 @@ impl CodedFile {
                 .list_fragments(*object)
                 .filter(|(key, placement)| self.list_holders(placement.shard, *key).next().is_some());
             let count = stored.count();
-            count >= reference.data_count.into() && count + lost_disk_count >= reference.fragments.len()
+            count >= reference.data_count.into()
+                && count + lost_disk_count >= self.count_required_fragments(reference)
         })
     }
 
@@ -62,7 +69,9 @@ impl CodedFile {
     pub fn check_fragment_counts(&self, lost_disk_count: usize) -> Result<(), String> {
         for ((object, _), reference) in &self.references {
             let count = self.count_fragments(*object, reference, |_| true);
-            if count < reference.data_count.into() || count + lost_disk_count < reference.fragments.len() {
+            if count < reference.data_count.into()
+                || count + lost_disk_count < self.count_required_fragments(reference)
+            {
                 let list_hosts = |(key, shard)| {
                     Vec::from_iter(self.list_holders(shard, key).map(|stored| stored.disk.host))
                 };
@@ -82,6 +91,11 @@ impl CodedFile {
         for ((object, _), reference) in &self.references {
             let mut fragments = Vec::new();
             for (key, placement) in reference.list_fragments(*object) {
+                if usize::from(key.index) >= self.count_required_fragments(reference)
+                    && self.list_holders(placement.shard, key).next().is_none()
+                {
+                    continue;
+                }
                 let describe_problem = |problem| format!("{key:?} on shard {}: {problem}", placement.shard);
                 let stored = self.list_holders(placement.shard, key).next();
                 let stored = stored.ok_or_else(|| describe_problem("it is missing".to_owned()))?;
@@ -146,6 +160,18 @@ pub(crate) async fn monitor_fragments(cluster: &Cluster, client: &Client) -> Vio
         if files.iter().flat_map(|file| file.references.values()).any(|reference| reference.is_shared) {
             cluster.recorder.count_event("fragment check", "with shared codewords");
         }
+        let has_late_fragment = |file: &CodedFile| {
+            file.references.iter().any(|((object, _), reference)| {
+                let is_stored = |(key, placement): (_, FragmentPlacement)| {
+                    file.list_holders(placement.shard, key).next().is_some()
+                };
+                let stored: Vec<_> = reference.list_fragments(*object).map(is_stored).collect();
+                stored.get(file.count_required_fragments(reference)) == Some(&true) && stored.contains(&false)
+            })
+        };
+        if files.iter().any(has_late_fragment) {
+            cluster.recorder.count_event("fragment check", "with a surplus in place of a regular fragment");
+        }
         let check_files =
             |lost_count| files.iter().try_for_each(|file| file.check_fragment_counts(lost_count));
         let Err(loss) = check_files(0) else {
@@ -195,7 +221,6 @@ mod tests {
     use stripefs_engine::{Change, FragmentWriter, MemoryStore, ShardChange};
     use stripefs_layout::{Generation, ReplicaId};
     use stripefs_protocol::Payload;
-    use stripefs_protocol::coding::FragmentPlacement;
 
     use super::*;
     use crate::checks::inventory::load_shard;

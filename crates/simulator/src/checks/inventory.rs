@@ -25,6 +25,8 @@ pub(crate) struct CodedFile {
     pub id: FileId,
     /// The locations that the layout lists and that exist.
     pub shards: BTreeMap<ShardId, Vec<StoredShard>>,
+    /// Of each shard's group.
+    pub parity_counts: BTreeMap<ShardId, usize>,
     pub references: BTreeMap<(ObjectId, CodewordId), Arc<Reference>>,
     /// The file bytes that `references` hold.
     pub live_bytes: u64,
@@ -52,6 +54,16 @@ impl Cluster {
         rows.expect("a state in memory is readable").into_iter().collect()
     }
 
+    /// Returns the parity count of the group of `reference`. If that has been dropped, the reference may have a surplus.
+    pub fn get_parity_count(&self, reference: &Reference) -> usize {
+        let records = self.list_file_records();
+        let mut shards = records.values().flat_map(FileRecord::list_shards);
+        match shards.find(|(_, shard)| shard.id == reference.fragments[0].shard) {
+            Some((group, _)) => group.geometry.parity_count.into(),
+            None => (reference.fragments.len() - usize::from(reference.data_count) - 1).max(1),
+        }
+    }
+
     pub fn list_coded_files(&self) -> Vec<CodedFile> {
         let (disks, mut records) = (self.list_disks(), self.list_file_records());
         records.retain(|_, record| !record.striping.groups.is_empty());
@@ -62,7 +74,8 @@ impl Cluster {
 impl CodedFile {
     fn load(id: FileId, record: &FileRecord, disks: &[Arc<Disk>]) -> Self {
         let mut file = Self { id, ..Self::default() };
-        for (_, shard) in record.list_live_shards() {
+        for (group, shard) in record.list_live_shards() {
+            file.parity_counts.insert(shard.id, group.geometry.parity_count.into());
             let locations = shard.list_locations().filter_map(|location| load_shard(location.replica, disks));
             file.shards.insert(shard.id, locations.collect());
         }

@@ -12,13 +12,14 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_protocol::Frame;
 use stripefs_protocol::metadata::{MetadataRequest, SessionRequest};
+use stripefs_protocol::storage::StorageRequest;
 use stripefs_protocol::timing::{POLL_QUIET_DURATION, SILENCE_TIMEOUT};
 use stripefs_rpc::{Lane, Peer, Responder, Role, RpcError, Service, Transport};
 use tokio::sync::mpsc;
 
 use super::link::{Direction, HostLink, LinkDelay};
 use super::trace::{describe_message, describe_reply, describe_request};
-use super::{Executor, Process, Time};
+use super::{DiskObserver, Executor, Process, Time};
 
 const TICK_COUNT: u32 = 10;
 const DATA_CONNECTION_COUNT: u64 = 4;
@@ -111,15 +112,21 @@ pub(crate) struct Network {
     process: Arc<Process>,
     max_latency_milliseconds: f64,
     drops_session_closes: bool,
+    observer: Arc<DiskObserver>,
     state: Mutex<NetworkState>,
 }
 
 impl Network {
-    pub fn new(executor: &Arc<Executor>, drops_session_closes: bool) -> Arc<Self> {
+    pub fn new(
+        executor: &Arc<Executor>,
+        observer: Arc<DiskObserver>,
+        drops_session_closes: bool,
+    ) -> Arc<Self> {
         Arc::new(Self {
             executor: executor.clone(),
             process: executor.start_process("network"),
             drops_session_closes,
+            observer,
             max_latency_milliseconds: *executor.random.choose_item(&[0.2, 2.0, 15.0]),
             state: Mutex::default(),
         })
@@ -350,6 +357,12 @@ impl Transport for Endpoint {
         let timeout = SILENCE_TIMEOUT + if lane == Lane::Poll { POLL_QUIET_DURATION } else { Duration::ZERO };
         let route @ (caller, server, lane) = self.get_route(address, lane);
         self.network.executor.update_digest(&request.header);
+        if matches!(server, Host::Storage(_))
+            && !matches!(caller, Host::Storage(_) | Host::Metadata(_))
+            && let Ok(StorageRequest::PutFragment(call)) = request.clone().decode()
+        {
+            self.network.observer.record_sent_fragment(call.key, &call.data.data);
+        }
         let (events, receiver) = mpsc::unbounded_channel();
         let path = ReturnPath { network: self.network.clone(), route: (server, caller, lane), events };
         let reply = Box::pin(wait_for_reply(path.clone(), self.process.clone(), receiver, timeout));

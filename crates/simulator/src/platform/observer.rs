@@ -40,6 +40,17 @@ fn has_distinct_servers(candidates: &[&BTreeSet<Server>], used: &[Server]) -> bo
         .any(|server| !used.contains(server) && has_distinct_servers(rest, &[used, &[*server]].concat()))
 }
 
+/// Returns how many of `candidates` can get a server of their own, if that is all of them or all but one.
+fn count_distinct_servers(candidates: &[&BTreeSet<Server>]) -> Option<usize> {
+    if has_distinct_servers(candidates, &[]) {
+        return Some(candidates.len());
+    }
+    let omit_candidate = |index: usize| [&candidates[..index], &candidates[index + 1..]].concat();
+    (0..candidates.len())
+        .any(|index| has_distinct_servers(&omit_candidate(index), &[]))
+        .then(|| candidates.len() - 1)
+}
+
 /// Returns the bytes of the fragment `index` that lie in the first word of a cell. Whole fragments would take gigabytes.
 fn extract_cell_bytes(index: u8, data: &[u8]) -> Vec<u8> {
     let start = usize::from(index) * data.len();
@@ -52,7 +63,8 @@ fn extract_cell_bytes(index: u8, data: &[u8]) -> Vec<u8> {
 #[derive(Default)]
 struct DurableData {
     inline_cells: FxHashMap<Cell, BTreeSet<Host>>,
-    coded_cells: FxHashMap<Cell, Vec<Arc<Reference>>>,
+    /// Each reference with the number of its fragments that were durable before it.
+    coded_cells: FxHashMap<Cell, Vec<(Arc<Reference>, usize)>>,
     references: FxHashMap<Arc<Reference>, BTreeSet<Host>>,
     /// Each with the result of [`extract_cell_bytes`].
     fragments: FxHashMap<FragmentId, (Vec<u8>, BTreeSet<Server>)>,
@@ -61,8 +73,9 @@ struct DurableData {
 }
 
 impl DurableData {
-    /// Returns the cells of `reference`, or `None` unless all of its fragments have been durable on distinct servers.
-    fn list_protected_cells(&self, reference: &Reference) -> Option<Vec<Cell>> {
+    /// Returns the cells of `reference`, and how many of its fragments have been durable on distinct servers. Returns `None`
+    /// if several have not.
+    fn list_protected_cells(&self, reference: &Reference) -> Option<(Vec<Cell>, usize)> {
         let fragments = (0..).zip(&reference.fragments);
         let fragments: Vec<_> = fragments
             .map(|(index, placement)| self.fragments.get(&(reference.codeword, index, placement.stamp)))
@@ -71,14 +84,15 @@ impl DurableData {
         let bytes: Vec<_> = fragments.iter().flat_map(|(bytes, _)| bytes).copied().collect();
         let words = bytes.as_chunks().0.iter().take(reference.length as usize / CELL_SIZE);
         let cells = words.map(|word| Cell::from_le_bytes(*word));
-        has_distinct_servers(&servers, &[]).then(|| cells.collect())
+        count_distinct_servers(&servers).map(|count| (cells.collect(), count))
     }
 
     fn record_reference(&mut self, host: Host, reference: Arc<Reference>) {
         // Only the first copy counts, so that the fragments must be durable before any replica stores the reference.
         if !self.references.contains_key(&reference) {
-            for cell in self.list_protected_cells(&reference).unwrap_or_default() {
-                self.coded_cells.entry(cell).or_default().push(reference.clone());
+            let (cells, durable_count) = self.list_protected_cells(&reference).unwrap_or_default();
+            for cell in cells {
+                self.coded_cells.entry(cell).or_default().push((reference.clone(), durable_count));
             }
         }
         self.references.entry(reference).or_default().insert(host);
@@ -108,6 +122,13 @@ impl DiskObserver {
         *self.durable.lock().replacement_counts.entry(host).or_default() += 1;
     }
 
+    /// The cells of a late fragment can be protected before any disk has it.
+    pub fn record_sent_fragment(&self, key: FragmentKey, data: &[u8]) {
+        let mut durable = self.durable.lock();
+        let entry = durable.fragments.entry((key.codeword, key.index, key.stamp));
+        entry.or_insert_with(|| (extract_cell_bytes(key.index, data), BTreeSet::new()));
+    }
+
     pub fn record_durable_fragment(&self, host: Host, key: FragmentKey, data: Bytes) {
         let mut durable = self.durable.lock();
         let server = (host, durable.replacement_counts.get(&host).copied().unwrap_or(0));
@@ -115,13 +136,17 @@ impl DiskObserver {
         entry.or_insert_with(|| (extract_cell_bytes(key.index, &data), BTreeSet::new())).1.insert(server);
     }
 
-    /// Returns whether `cell` has been durable on two servers, or in all k + m fragments of a codeword whose
-    /// reference has been durable on m + 1.
-    pub fn is_durable(&self, cell: Cell) -> bool {
+    /// Returns whether `cell` has been durable on two servers, or in k + m fragments of a codeword whose
+    /// reference has been durable on m + 1. `get_parity_count` returns m, which a reference with a surplus exceeds.
+    pub fn is_durable(&self, cell: Cell, mut get_parity_count: impl FnMut(&Reference) -> usize) -> bool {
         let durable = self.durable.lock();
-        let has_enough_copies = |reference: &Arc<Reference>| {
-            durable.references[reference].len()
-                > reference.fragments.len() - usize::from(reference.data_count)
+        let has_enough_copies = |(reference, durable_count): &(Arc<Reference>, usize)| {
+            let data_count = usize::from(reference.data_count);
+            let survives_losses = |count: usize| {
+                durable.references[reference].len() > count && *durable_count >= data_count + count
+            };
+            survives_losses(reference.fragments.len() - data_count)
+                || survives_losses(get_parity_count(reference))
         };
         durable.inline_cells.get(&cell).is_some_and(|hosts| hosts.len() >= MIN_INLINE_COPY_COUNT)
             || durable
@@ -132,7 +157,7 @@ impl DiskObserver {
 
     /// Returns the first reference that has protected `cell`.
     pub fn find_reference(&self, cell: Cell) -> Option<Arc<Reference>> {
-        self.durable.lock().coded_cells.get(&cell)?.first().cloned()
+        self.durable.lock().coded_cells.get(&cell)?.first().map(|(reference, _)| reference.clone())
     }
 
     /// Returns the next server that fences, activates or copies, where a fault is most likely to find a bug.
@@ -172,7 +197,8 @@ mod tests {
                     observer.record_replacement(host);
                 }
             }
-            assert_eq!(observer.durable.lock().list_protected_cells(&reference).is_some(), is_replaced);
+            let (_, count) = observer.durable.lock().list_protected_cells(&reference).unwrap();
+            assert_eq!(count, 1 + usize::from(is_replaced));
         }
     }
 }

@@ -3,6 +3,7 @@
 mod frees;
 mod inline_buffer;
 mod listing;
+mod lookup;
 mod loss;
 mod verify;
 
@@ -12,6 +13,7 @@ pub(crate) use frees::{free_codewords, run_frees};
 pub(crate) use inline_buffer::InlineBuffer;
 pub(crate) use listing::ListingTable;
 use listing::{collect_references, create_page};
+pub(crate) use lookup::{Absence, find_absent_keys};
 pub(crate) use loss::convert_read_error;
 use stripefs_engine::{Store, StoreError};
 use stripefs_layout::{Generation, ReplicaId, ShardId};

@@ -9,17 +9,17 @@ use futures::future::join_all;
 use stripefs_coding::{ReadError, ShardAccess};
 use stripefs_engine::{Store, StoreError};
 use stripefs_flow::Flow;
-use stripefs_layout::{MIB, ObjectId, ReplicaId};
-use stripefs_protocol::coding::{FragmentKey, LocateFragments, Reference, ReferenceSlice, ShardRoute};
+use stripefs_layout::{MIB, ReplicaId, ShardId};
+use stripefs_protocol::coding::{CodingGroup, Reference, ReferenceSlice, ShardRoute};
 use stripefs_protocol::history::{Data, Entry};
 use stripefs_protocol::storage::{CopyPriority, StorageError};
 use stripefs_protocol::verification::{
     CodewordCheck, CodewordDefect, ListReplicaSlices, RestoreFragment, SharedSlice, SharedSlicePage,
     VerificationDepth, VerifyReferences,
 };
-use stripefs_rpc::{CallError, Lane};
+use stripefs_rpc::Lane;
 
-use super::{has_live_bytes, list_references};
+use super::{Absence, find_absent_keys, has_live_bytes, list_references};
 use crate::io_class::Direction;
 use crate::node::Node;
 use crate::target::Target;
@@ -30,14 +30,15 @@ const CALL_DURATION: Duration = Duration::from_millis(250);
 const MAX_CALL_BYTES: u64 = 64 * MIB;
 /// The codewords of a batch are read at once.
 const BATCH_BYTES: u64 = 8 * MIB;
-/// A shard that takes longer counts as unreachable.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Codeword {
     /// Its first live part.
     range: Range<u64>,
     reference: Arc<Reference>,
     needs_read: bool,
+    surplus_shard: Option<ShardId>,
+    /// As of a time before the other checks.
+    may_have_surplus: bool,
     defects: BTreeSet<CodewordDefect>,
 }
 
@@ -55,12 +56,19 @@ pub(crate) async fn verify_references(
         let needs_read = call.depth != VerificationDepth::ContentOnce
             || !slice.reference.is_shared
             || slice.range.start == 0;
+        let surplus_shard = find_surplus_shard(&call.groups, &slice.reference);
         codewords.push(Codeword {
             range,
             needs_read,
+            surplus_shard,
+            may_have_surplus: surplus_shard.is_some(),
             reference: slice.reference.clone(),
             defects: BTreeSet::new(),
         });
+    }
+    // First, because a surplus is freed when the last regular fragment arrives.
+    for (index, defect) in find_absent_fragments(node, &call, &codewords, true).await {
+        codewords[index].may_have_surplus = matches!(defect, CodewordDefect::UnreachableShard(_));
     }
     if call.depth != VerificationDepth::Existence {
         let max_count = if call.depth == VerificationDepth::SingleCodeword { 1 } else { usize::MAX };
@@ -68,7 +76,10 @@ pub(crate) async fn verify_references(
         let count = check_contents(node, &call, &mut codewords[..candidate_count]).await;
         next_offset = codewords.drain(count..).next().map(|codeword| codeword.range.start).or(next_offset);
     }
-    check_existence(node, &call, &mut codewords).await;
+    for (index, defect) in find_absent_fragments(node, &call, &codewords, false).await {
+        codewords[index].defects.insert(defect);
+    }
+    codewords.retain(|codeword| !is_only_late(codeword));
     let slices = page.slices.iter().filter(|(offset, _)| next_offset.is_none_or(|end| *offset < end));
     let checked_bytes = slices.map(|(_, slice)| slice.get_length()).sum();
     let defects = target.read_store(move |store| list_live_defects(store, replica, codewords));
@@ -117,45 +128,46 @@ fn list_live_defects(
     Ok(defects)
 }
 
-async fn check_existence(node: &Node, call: &VerifyReferences, codewords: &mut [Codeword]) {
-    let mut lookups = Vec::new();
-    for route in call.groups.iter().flat_map(|group| &group.shards) {
-        lookups.push(find_absent_fragments(node, call.object, route, codewords));
-    }
-    for (index, defect) in join_all(lookups).await.into_iter().flatten() {
-        codewords[index].defects.insert(defect);
-    }
+fn find_surplus_shard(groups: &[CodingGroup], reference: &Reference) -> Option<ShardId> {
+    let last = *reference.fragments.last()?;
+    let group = groups.iter().find(|group| group.shards.iter().any(|route| route.shard == last.shard))?;
+    (reference.fragments.len() > group.count_required_fragments(reference)).then_some(last.shard)
 }
 
-/// Returns the indexes of the `codewords` whose fragment on the shard of `route` is at none of its locations.
+/// Looks for the surplus fragments of `codewords`, or else for the regular ones. Returns the index of each one's codeword
+/// that is at none of its shard's locations.
 async fn find_absent_fragments(
     node: &Node,
-    object: ObjectId,
-    route: &ShardRoute,
+    call: &VerifyReferences,
     codewords: &[Codeword],
+    is_surplus: bool,
 ) -> Vec<(usize, CodewordDefect)> {
-    let find_key = |(index, codeword): (usize, &Codeword)| {
-        Some((codeword.reference.find_key(object, route.shard)?, index))
+    let search_shard = async |route: &ShardRoute| {
+        let find_key = |(index, codeword): (usize, &Codeword)| {
+            let key = codeword.reference.find_key(call.object, route.shard)?;
+            ((codeword.surplus_shard == Some(route.shard)) == is_surplus).then_some((key, index))
+        };
+        let indexes: BTreeMap<_, _> = codewords.iter().enumerate().filter_map(find_key).collect();
+        let (keys, absence) = find_absent_keys(node, route, indexes.keys().copied().collect()).await;
+        let defect = match absence {
+            Absence::Confirmed => CodewordDefect::MissingFragment(route.shard),
+            Absence::Unknown => CodewordDefect::UnreachableShard(route.shard),
+        };
+        Vec::from_iter(keys.iter().map(|key| (indexes[key], defect)))
     };
-    let mut absent: BTreeMap<FragmentKey, usize> =
-        codewords.iter().enumerate().filter_map(find_key).collect();
-    let mut defect = CodewordDefect::MissingFragment(route.shard);
-    for location in [&route.sources[..], &[route.location]].concat() {
-        if absent.is_empty() || route.is_lost {
-            break;
-        }
-        let request = LocateFragments { location, keys: absent.keys().copied().collect() };
-        let reply = node.transport.call(location.address, Lane::Data(location.replica.0), request);
-        match node.runtime.run_with_timeout(LOOKUP_TIMEOUT, reply).await {
-            Ok(Ok(offsets)) => {
-                let mut offsets = offsets.into_iter();
-                absent.retain(|_, _| offsets.next().flatten().is_none());
-            }
-            Ok(Err(CallError::Service(StorageError::MissingReplica(_)))) => {}
-            _ => defect = CodewordDefect::UnreachableShard(route.shard),
-        }
+    let mut lookups = Vec::new();
+    for route in call.groups.iter().flat_map(|group| &group.shards) {
+        lookups.push(search_shard(route));
     }
-    absent.into_values().map(|index| (index, defect)).collect()
+    join_all(lookups).await.into_iter().flatten().collect()
+}
+
+/// A codeword whose surplus stands in for its one missing fragment has its full redundancy. That fragment is in flight, or
+/// the next sweep decodes it.
+fn is_only_late(codeword: &Codeword) -> bool {
+    codeword.may_have_surplus
+        && codeword.defects.len() == 1
+        && matches!(codeword.defects.first(), Some(CodewordDefect::MissingFragment(_)))
 }
 
 /// Reads the first of `codewords`, and returns their count.
@@ -187,7 +199,7 @@ async fn check_contents(node: &Node, call: &VerifyReferences, codewords: &mut [C
 async fn check_content(
     node: &Node,
     access: ShardAccess<'_>,
-    Codeword { reference, defects, .. }: &mut Codeword,
+    Codeword { reference, defects, surplus_shard, .. }: &mut Codeword,
 ) {
     let size = u64::from(reference.get_fragment_length()) * reference.fragments.len() as u64;
     node.link.wait_for_transfer(Direction::Receive, Flow::new(PRIORITY, access.object.0), size).await;
@@ -195,7 +207,9 @@ async fn check_content(
         Ok(failures) => {
             for (index, error) in failures {
                 let shard = reference.fragments[usize::from(index)].shard;
-                if error != ReadError::Unavailable {
+                if *surplus_shard == Some(shard) {
+                    continue;
+                } else if error != ReadError::Unavailable {
                     defects.insert(CodewordDefect::MissingFragment(shard));
                     restore_fragment(node, access, reference, index).await;
                 } else {
@@ -267,6 +281,8 @@ mod tests {
         store.commit_entries(replica, Sequence(1));
         let codeword = Codeword {
             needs_read: true,
+            surplus_shard: None,
+            may_have_surplus: false,
             range: 0..100,
             reference,
             defects: [CodewordDefect::Undecodable].into(),

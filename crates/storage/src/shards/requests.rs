@@ -9,7 +9,9 @@ use std::sync::atomic::Ordering;
 use stripefs_engine::{FragmentWriter, ReadSource, ShardChange, StoreError};
 use stripefs_flow::{Credit, Flow};
 use stripefs_layout::{GIB, MAX_STRIPE_SIZE};
-use stripefs_protocol::coding::{FreeFragments, PutFragment, ReadFragment, ShardLoad};
+use stripefs_protocol::coding::{
+    FragmentKey, FreeFragments, FreeSurplusFragment, PutFragment, ReadFragment, ShardLoad,
+};
 use stripefs_protocol::history::Data;
 use stripefs_protocol::storage::{CopyPriority, StorageError};
 use stripefs_protocol::verification::RestoreFragment;
@@ -32,12 +34,13 @@ fn check_access(
     if is_permitted { Ok(()) } else { Err(StorageError::PermissionDenied) }
 }
 
+fn permits_write(capability: Capability, key: FragmentKey) -> bool {
+    capability.mode == AccessMode::ReadWrite && capability.generation == key.stamp
+}
+
 pub(crate) fn check_put(key: &CapabilityKey, peer: &Peer, call: &PutFragment) -> Result<(), StorageError> {
     check_access(key, peer, call.capability.as_ref(), call.priority.is_some())?;
-    let permits_write = |capability: Capability| {
-        capability.mode == AccessMode::ReadWrite && capability.generation == call.key.stamp
-    };
-    if !call.capability.is_none_or(permits_write) {
+    if !call.capability.is_none_or(|capability| permits_write(capability, call.key)) {
         return Err(StorageError::PermissionDenied);
     }
     check_fragment(&call.data)
@@ -207,6 +210,21 @@ pub(crate) async fn free_fragments(target: Arc<Target>, call: FreeFragments) -> 
     }
     target.syncs.record_frees(replica, &keys);
     target.apply_shard_change(replica, ShardChange::Delete(keys)).await
+}
+
+/// The capability of `call` must have a valid signature.
+pub(crate) async fn free_surplus_fragment(
+    target: Arc<Target>,
+    FreeSurplusFragment { location, capability, key }: FreeSurplusFragment,
+) -> Result<(), StorageError> {
+    let info = target.get_shard_info(location.replica).await?;
+    if info.identity.file != capability.file || !permits_write(capability, key) {
+        return Err(StorageError::PermissionDenied);
+    }
+    if key.stamp < info.fence {
+        return Err(StorageError::FragmentFenced { fence: info.fence });
+    }
+    target.apply_shard_change(location.replica, ShardChange::Delete(vec![key])).await
 }
 
 pub(crate) async fn restore_fragment(target: Arc<Target>, call: RestoreFragment) -> Result<(), StorageError> {

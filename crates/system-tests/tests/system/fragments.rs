@@ -12,7 +12,7 @@ use stripefs_engine::{Change, MemoryStore, ShardChange, Store};
 use stripefs_layout::{Epoch, Generation, MIB, ReplicaId, ShardId};
 use stripefs_metadata::MetadataOptions;
 use stripefs_protocol::coding::{
-    FragmentKey, FreeFragments, PutFragment, ReadFragment, ShardIdentity, ShardLoad,
+    FragmentKey, FreeFragments, FreeSurplusFragment, PutFragment, ReadFragment, ShardIdentity, ShardLoad,
 };
 use stripefs_protocol::metadata::{GetLayout, MetadataRequest, Problem, ServerRequest};
 use stripefs_protocol::object::ReplicaLocation;
@@ -182,6 +182,10 @@ async fn calls_without_the_right_capability_or_role_are_denied() {
         );
         let read = test.call_as_client(ReadFragment { capability, ..test.build_read(1, 0..10) }).await;
         assert_eq!(read.map(drop), if capability == read_only { Ok(()) } else { denied.clone() });
+    }
+    for capability in [forged, foreign].into_iter().chain(read_only) {
+        let free = FreeSurplusFragment { location: test.location, capability, key: test.get_key(1) };
+        assert_eq!(test.call_as_client(free).await, denied);
     }
     let key = FragmentKey { stamp: generation.get_next(), ..test.get_key(2) };
     let priority = Some(CopyPriority::Repair);

@@ -5,6 +5,7 @@
 //! | `progress` | Connects the calls with the tasks that outlive them, and paces the transfers |
 //! | `task` | Syncs a set of objects in batches |
 //! | `scan` | Compares one object's references with the stored fragments |
+//! | `surplus` | Selects the surplus fragments that are still needed |
 //! | `sweep` | Deletes the unreferenced fragments |
 //! | `fetch` | Copies or decodes a fragment |
 
@@ -12,6 +13,7 @@ mod fetch;
 mod pace;
 mod progress;
 mod scan;
+mod surplus;
 mod sweep;
 mod task;
 

@@ -15,6 +15,7 @@ use stripefs_protocol::storage::{ObjectAccess, StorageError};
 use stripefs_rpc::Lane;
 
 use super::progress::{Outcome, ShardSync, SuspectedLoss};
+use super::surplus::select_unneeded_keys;
 use super::sweep::ReferencedKeys;
 use crate::target::Target;
 
@@ -85,7 +86,14 @@ impl ObjectScan {
             let call = sync.wait_for_call(target, self.object).await?;
             let page = self.request_page(target, &call, offset).await.ok_or(Outcome::ListingFailed)?;
             self.next_offset = page.next_offset;
-            let fenced = self.record_references(page, &call, sync.fence);
+            let mut fenced = self.list_fenced_fragments(page, &call, sync.fence);
+            let unneeded = select_unneeded_keys(&target.node, &call, &fenced).await;
+            fenced.retain(|key, _| !unneeded.contains(key));
+            for key in fenced.keys() {
+                let keys =
+                    if key.object == SHARED_OWNER { &mut self.shared_keys } else { &mut self.own_keys };
+                keys.insert_key(*key);
+            }
             let offsets = target.locate_intact_fragments(sync.replica, fenced.keys().copied().collect());
             let fragments = fenced.into_values().zip(offsets.await.map_err(Outcome::Failed)?);
             missing.extend(fragments.filter_map(|(fragment, offset)| offset.is_none().then_some(fragment)));
@@ -111,8 +119,8 @@ impl ObjectScan {
     }
 
     /// Returns the shard's fragments in `page` that are below `fence`. The others were written to this location.
-    fn record_references(
-        &mut self,
+    fn list_fenced_fragments(
+        &self,
         page: ReferencePage,
         call: &SyncShard,
         fence: Generation,
@@ -122,8 +130,6 @@ impl ObjectScan {
             let Some(key) = slice.reference.find_key(self.object, call.identity.shard) else {
                 continue;
             };
-            let keys = if slice.reference.is_shared { &mut self.shared_keys } else { &mut self.own_keys };
-            keys.insert_key(key);
             if key.stamp < fence {
                 let create_fragment = || MissingFragment {
                     object: self.object,

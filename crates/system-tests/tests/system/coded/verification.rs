@@ -71,7 +71,7 @@ impl CodedFile {
     }
 
     /// Returns the checked bytes, and each defect with its stripe unit.
-    async fn verify_codewords(&self) -> (u64, BTreeSet<(u64, CodewordDefect)>) {
+    pub(super) async fn verify_codewords(&self) -> (u64, BTreeSet<(u64, CodewordDefect)>) {
         let (mut checked_bytes, mut defects, file) = (0, BTreeSet::new(), self.file.get_id());
         for route in self.get_grant().await.routes {
             let mut next_offset = Some(0);
