@@ -15,6 +15,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Calls that are not polled](unpolled-calls.md)
 - [A planned stop of a storage server](planned-stop.md)
 - [Counting what an outage affects](outage-status.md)
+- [Busy nodes that look dead](busy-nodes.md)
 - [Disk errors](disk-errors.md)
 - [The health of objects, and the choice between operations](object-health.md)
 - [The scrub verifies the oldest data first, by a deadline](scrub.md)

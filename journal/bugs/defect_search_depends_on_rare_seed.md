@@ -4,5 +4,5 @@
 
 **Cause.** Few seeds reach the defect: 2 of the first 320 at 998919a0, and only seed 223 of about 700 at 826d540a. Any change of the servers or the workload draws them anew.
 
-**Open.** The fill round should put one file of whole copies on the two disks that it fills together. That is not built. Until then,
-`stripefs-simulator --seeds 0..1000 --fill --defect replace-last-complete-member` shows how far the search must go.
+**Fix.** Three fill rounds in ten give one file whole copies, and leave all disks of its first object 1.5 MiB.
+`stripefs-simulator --seeds 0..120 --fill --defect replace-last-complete-member` then failed in 2 seeds.

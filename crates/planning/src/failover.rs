@@ -26,8 +26,6 @@ pub struct ObjectFailures {
     pub needs_other_pool: bool,
     /// Somebody cannot reach the primary, although its server is alive.
     pub needs_other_primary: bool,
-    /// Members stay although their server is slow, because their predecessors' servers were too.
-    pub keeps_slow_servers: bool,
     pub needs_epoch: bool,
     /// A client has failed to reach the primary.
     pub has_waiting_client: bool,
@@ -202,12 +200,9 @@ impl FailoverPlanner<'_> {
 
     fn is_usable(&self, draft: &Draft, replica: &Replica) -> bool {
         let (cluster, failures) = (self.cluster, draft.failures);
-        let may_be_slow = draft.includes_slow_targets
-            || (failures.keeps_slow_servers
-                && draft.object.is_member(replica.id)
-                && cluster.is_on_slow_server(replica.target));
         !replica.is_abandoned()
-            && (cluster.is_available(replica.target) || (may_be_slow && cluster.is_working(replica.target)))
+            && (cluster.is_available(replica.target)
+                || (draft.includes_slow_targets && cluster.is_working(replica.target)))
             && !failures.unreachable.contains(&replica.id)
             && !failures.missing.contains(&replica.id)
     }

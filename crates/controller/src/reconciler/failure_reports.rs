@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stripefs_controller_state::command::object::{MemberChoice, ObjectChange};
+use stripefs_controller_state::command::object::ObjectChange;
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica};
 use stripefs_layout::{BootTime, Epoch, ReplicaId, ServerId, TargetId};
 use stripefs_planning::cluster::{ClusterMap, TICK_INTERVAL};
@@ -12,7 +12,6 @@ use stripefs_planning::hash::hash_pair;
 use stripefs_planning::trust::{awaits_read_only_lease, awaits_survivor_heartbeat, find_domain_conflict};
 use stripefs_protocol::metadata::{Problem, ProblemReport, RouteFailure};
 use stripefs_protocol::storage::StorageError;
-use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::CallError;
 
 use super::remedy_backoff::RemedyBackoff;
@@ -74,8 +73,6 @@ pub struct FailureReports {
     /// Counts the epochs since the last activation.
     backoff: Backoff,
     role_swaps: RemedyBackoff,
-    /// Of members whose whole server is slow.
-    slow_member_replacements: RemedyBackoff,
     /// The server that the last role swap took the primary from.
     demoted_server: Option<ServerId>,
 }
@@ -326,14 +323,6 @@ impl Reconciler {
                     }
                     reports.role_swaps.record_remedy(step.now);
                 }
-                let is_replaced =
-                    |member: &Replica| !plan.members.contains(&MemberChoice::Existing(member.id));
-                if object
-                    .list_members()
-                    .any(|member| cluster.is_on_slow_server(member.target) && is_replaced(member))
-                {
-                    reports.slow_member_replacements.record_remedy(step.now);
-                }
                 tracker.is_reconfiguring = true;
                 let change = match failures.ended_epochs.is_empty() {
                     true => ObjectChange::from(plan),
@@ -405,13 +394,6 @@ fn collect_failures(
             avoided.applies_to(cluster, primary.target, now)
                 && cluster.get_server(primary.target).heartbeat_count > avoided.heartbeat_count
         });
-    if object.list_members().any(|member| cluster.is_on_slow_server(member.target)) {
-        reports.slow_member_replacements.record_symptom(now);
-        failures.keeps_slow_servers = !step.is_due(reports.slow_member_replacements.get_next_time());
-        if failures.keeps_slow_servers {
-            step.is_due(now + SILENCE_TIMEOUT);
-        }
-    }
     reports.entries.retain(|entry| now - entry.time < REPORT_LIFETIME);
     reports.has_waiting_client &= !reports.entries.is_empty();
     failures.has_waiting_client = reports.has_waiting_client;

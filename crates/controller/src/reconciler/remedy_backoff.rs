@@ -1,7 +1,7 @@
-//! Spaces out the moves of an object that do not help.
+//! Spaces out the role swaps of an object that do not help.
 //!
-//! If the object's own load makes its servers seem slow or unreachable, that load follows each move, and grows by the
-//! handshakes and copies that the move needs.
+//! If the object's own load makes its servers seem unreachable, that load follows each swap, and grows by the
+//! handshakes of its clients.
 
 use std::time::Duration;
 

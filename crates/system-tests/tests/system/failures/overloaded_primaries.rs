@@ -7,7 +7,7 @@ use std::time::Duration;
 use stripefs_client::*;
 use stripefs_protocol::metadata::{LayoutRequest, MetadataRequest};
 use stripefs_protocol::timing::STALL_LIMIT;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::fixture::*;
 
@@ -49,24 +49,4 @@ async fn role_swaps_and_reports_become_rare_while_they_do_not_help() {
     tokio::time::sleep(STALL_LIMIT).await;
     *link.silent_address.lock() = Some(fetch_object(&client, &file).await.replicas[0].location.address);
     timeout(STALL_LIMIT / 2, file.write_at(0, create_data(2, UNIT))).await.unwrap().unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_file_that_slows_each_of_its_primaries_rarely_moves() {
-    let cluster = Cluster::start_sized(60, Default::default(), |_, _| {}).await;
-    let (client, _) = cluster.start_client(WaitPolicy::Forever);
-    let file = open_striped(&client, 1).await;
-    let (mut primaries, end_time) = (Vec::new(), Instant::now() + OVERLOAD_DURATION);
-    while Instant::now() < end_time {
-        timeout(STALL_LIMIT, file.write_at(0, create_data(1, UNIT))).await.unwrap().unwrap();
-        let primary = fetch_object(&client, &file).await.replicas[0].server;
-        if primaries.last() != Some(&primary) {
-            cluster.server_links.iter().for_each(|link| link.clear_interceptor());
-            cluster.server_links[primary.0 as usize]
-                .set_interceptor(|_| Fault::Delay(Duration::from_millis(200)));
-            primaries.push(primary);
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
-    assert!((2..=9).contains(&primaries.len()), "primaries = {primaries:?}");
 }
