@@ -19,18 +19,39 @@ Zarr arrays returned too. None of the rejected options was built.
 
 | Case | Rule |
 |---|---|
-| One program commits, and then removes the tree. | A recursive removal has the directory open. What the process removed there before is temporary. |
+| One program commits, and then removes the tree. | A recursive removal has a listing of the directory open. What the process removed there before is temporary. |
 | A program has only used its journal, in a directory that still exists. | A name that one process has removed repeatedly is temporary. |
 | A second `undelete` finds only the journal's removal, which is then unambiguous. | A recovered directory remembers its removal, and earlier ones stay earlier. |
 | `rm DIR/*; rmdir DIR` | A removal of only directories takes the one earlier removal with it. |
 
-A wrong guess that remains possible: with an unknown process, or with a program that closes the directory before it unlinks, a journal that was removed once and just
-before the tree returns with it.
+## Journals
+
+Three rounds of patches guessed from names, order and the open directory whether a journal belonged to a removal. Each round fixed its reproducers, and testers found further ones.
+One invariant replaced them: **a journal returns only in the same request as the database that it belonged to when one removal took both, and one that may have belonged to it
+makes the command fail.** No option overrides that, except the journal's own path. 50,000 random histories with random selections check both halves.
+
+| The journal left | Proof | Otherwise |
+|---|---|---|
+| After its database | The same remover, and its ID is at most the highest one at the database's removal | A higher ID is a successor's. Any other case is reported. |
+| Before it | One process has removed both while it listed the directory, and the journal is a `-wal`, a `-shm` or empty | It was a commit if another process or the time before the walk explains it. Any other case is reported. |
+
+A process can commit while it lists the directory. A log that it has closed then only repeats what the database has, but a rollback journal would undo the commit.
+
+| Rejected | Why |
+|---|---|
+| No journal that left before its database | Listings are in the order of the names' hashes, so `rm -r` takes the log first in half of all cases. The first design had assumed the order of creation. |
+| The metadata looks up the database at each removal | Three more lookups for each unlink, and SQLite's names in apply |
+| Birth times instead of IDs | They need no row, but the clock can step. |
+| The mount records that the remover has just closed the journal | It would prove the remaining case, but adds work to every `close`. |
+
+**Cost.** With SQLite on real processes, the earlier rule damaged the database with status 0 in 3 of 19 cases, and this one in none. In 2 of 4 cases of `rm -r` with a hot rollback
+journal, `undelete` now fails and names it, where it had returned it. The same holds for a log that a program removes first without an open listing, as `os.walk` does, and for
+all journals before the finalization.
 
 ## Names that cannot return
 
 A tombstone for each evicted file and removed hard link would need its own expiry, and would double the rows of a full trash. Each directory has one row instead, with its
-last 16 lost names and a count of the others.
+last 16 lost names and a count of the others. A name [keeps its last loss](bugs/undelete_returns_earlier_file_of_lost_name.md) while the trash has another file of it.
 
 ## Times
 

@@ -4,4 +4,4 @@
 
 **Symptom and cause.** The fix for stale journals made each journal without its database temporary, so commits were lost with status 0.
 
-**Fix.** Such a journal is ambiguous if its directory was open, or its process is unknown. Test: `a_journal_of_an_interrupted_walk_is_ambiguous`.
+**Fix.** Such a journal is ambiguous if its directory was open, or its process is unknown. [One rule for all journals](../undelete-removals.md#journals) has since replaced this fix. Test: the random histories of `journals/tests.rs`.

@@ -1,4 +1,4 @@
-# `undelete` returns a journal that the tree's remover had removed before (open)
+# `undelete` returns a journal that the tree's remover had removed before
 
 **Found by.** The developer (a model) of [the fix for SQLite's journals](undelete_rolls_back_sqlite_commit.md).
 
@@ -8,6 +8,8 @@ which SQLite rolls back the last commit.
 **Cause.** A removal is what one process has removed. Only the opening of a directory shows where the removal of a tree began. A mount of 0.5.0, and a
 cluster before the finalization, record no process.
 
-**Open:** no fix attempted yet for this remainder. [undelete-removals.md](../undelete-removals.md) has the rejected options.
+**Fix.** An open directory counts only once the remover has listed it. A rollback journal that left before its database [never returns by itself](../undelete-removals.md#journals).
 
-**Test.** The expected-failure test `undelete_returns_journal_of_same_process`.
+**Test.** `trash::undelete_omits_a_journal_that_was_removed_while_its_directory_was_open`, and the random histories of `journals/tests.rs`.
+
+**Cost.** See [the decision](../undelete-removals.md#journals).

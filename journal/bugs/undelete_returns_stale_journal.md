@@ -4,4 +4,4 @@
 
 **Symptom and cause.** One process committed once and removed one file. `undelete` of the directory returned its journal, which undid 20 later commits.
 
-**Fix.** A journal counts as temporary unless its database left in the same removal. Test: `a_journal_without_its_database_stays_in_the_trash`.
+**Fix.** A journal counts as temporary unless its database left in the same removal. [One rule for all journals](../undelete-removals.md#journals) has since replaced this fix. Test: the random histories of `journals/tests.rs`.

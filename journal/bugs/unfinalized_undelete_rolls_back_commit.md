@@ -4,4 +4,4 @@
 
 **Symptom and cause.** Without a known process, both belonged to one removal.
 
-**Fix.** A journal that left before its database is ambiguous, unless the directory was open. Omitting it silently was rejected, because a database needs its hot journal. Test: `a_file_that_may_be_temporary_or_part_of_the_tree_is_ambiguous`.
+**Fix.** A journal that left before its database is ambiguous, unless the directory was open. Omitting it silently was rejected, because a database needs its hot journal. [One rule for all journals](../undelete-removals.md#journals) has since replaced this fix. Test: the random histories of `journals/tests.rs`.

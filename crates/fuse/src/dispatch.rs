@@ -351,7 +351,7 @@ impl Filesystem for Dispatcher {
     }
 
     fn readdir(&self, request: &Request, _: INodeNo, handle: FileHandle, after: u64, reply: ReplyDirectory) {
-        run_limited!(self, request, reply, |file_system, _| file_system.read_directory(handle, after).await);
+        run_limited!(self, request, reply, |file_system, caller| file_system.read_directory(caller, handle, after).await);
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {

@@ -2,32 +2,11 @@
 //!
 //! An invalidation during the request does that. It also displaces attribute replies; see `kernel_permissions`.
 
-use rustc_hash::FxHashMap;
 use stripefs_client::FileId;
 
 use super::FileSystem;
 use crate::kernel_inode::is_own_thread;
 use crate::request::Caller;
-
-/// The handle count of each open directory.
-#[derive(Default)]
-pub(super) struct OpenDirectories(FxHashMap<FileId, usize>);
-
-impl OpenDirectories {
-    pub(super) fn add_handle(&mut self, directory: FileId) {
-        *self.0.entry(directory).or_default() += 1;
-    }
-
-    pub(super) fn is_open(&self, directory: FileId) -> bool {
-        self.0.contains_key(&directory)
-    }
-
-    pub(super) fn remove_handle(&mut self, directory: FileId) {
-        if let Some(count @ 2..) = self.0.remove(&directory) {
-            self.0.insert(directory, count - 1);
-        }
-    }
-}
 
 impl FileSystem {
     /// Precedes the reply to an open, and to the request for an ACL.

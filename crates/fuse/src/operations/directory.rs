@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use fuser::{FileHandle, FileType, INodeNo};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stripefs_client::{DirectoryPage, Error, FileError, FileId, User};
 use stripefs_handover::{Persistent, Record, RecordKind};
@@ -20,6 +21,41 @@ use crate::request::Caller;
 const PAGE_ENTRY_COUNT: u32 = 1024;
 /// The cookie of `..`. That of `.` is 1, and those of stored entries are higher.
 const PARENT_COOKIE: u64 = 2;
+
+/// The handles of each open directory, with the hash of the process that has last read its first entries.
+///
+/// A new worker knows no such process, so the trash takes the rest of a running removal for single unlinks.
+#[derive(Default)]
+pub(super) struct OpenDirectories(FxHashMap<FileId, FxHashMap<FileHandle, Option<u64>>>);
+
+impl OpenDirectories {
+    pub(super) fn is_open(&self, directory: FileId) -> bool {
+        self.0.contains_key(&directory)
+    }
+
+    pub(super) fn is_listed_by(&self, directory: FileId, process: u64) -> bool {
+        self.0.get(&directory).is_some_and(|handles| handles.values().any(|reader| *reader == Some(process)))
+    }
+
+    fn add_handle(&mut self, directory: FileId, handle: FileHandle) {
+        self.0.entry(directory).or_default().insert(handle, None);
+    }
+
+    fn set_reader(&mut self, directory: FileId, handle: FileHandle, process: Option<u64>) {
+        if let Some(reader) = self.0.get_mut(&directory).and_then(|handles| handles.get_mut(&handle)) {
+            *reader = process;
+        }
+    }
+
+    fn remove_handle(&mut self, directory: FileId, handle: FileHandle) {
+        if let Some(handles) = self.0.get_mut(&directory) {
+            handles.remove(&handle);
+            if handles.is_empty() {
+                self.0.remove(&directory);
+            }
+        }
+    }
+}
 
 pub(super) struct OpenDirectory {
     directory: FileId,
@@ -102,7 +138,7 @@ impl FileSystem {
         let DirectoryRecord { handle, directory, user, permit } = value;
         // An earlier worker may have opened the directory for the same request.
         _ = self.release_directory(FileHandle(handle));
-        self.open_directories.lock().add_handle(directory);
+        self.open_directories.lock().add_handle(directory, FileHandle(handle));
         let open_directory = Arc::new(OpenDirectory { directory, user, permit, page: Mutex::default() });
         self.directories.insert(FileHandle(handle), open_directory, record);
         FileHandle(handle)
@@ -110,13 +146,22 @@ impl FileSystem {
 
     pub(crate) fn release_directory(&self, handle: FileHandle) -> Result<()> {
         let directory = self.directories.remove(handle)?.directory;
-        self.open_directories.lock().remove_handle(directory);
+        self.open_directories.lock().remove_handle(directory, handle);
         Ok(())
     }
 
-    pub(crate) async fn read_directory(&self, handle: FileHandle, after: u64) -> Result<Listing> {
+    pub(crate) async fn read_directory(
+        &self,
+        caller: &Caller,
+        handle: FileHandle,
+        after: u64,
+    ) -> Result<Listing> {
         let open_directory = self.directories.get(handle)?;
         let OpenDirectory { directory, ref user, permit, .. } = *open_directory;
+        if after == 0 {
+            let process = caller.get_thread().compute_process_hash();
+            self.open_directories.lock().set_reader(directory, handle, process);
+        }
         // `rewinddir` must show the current entries.
         let cached_page = open_directory.page.lock().clone().filter(|(start, page)| {
             after > 0

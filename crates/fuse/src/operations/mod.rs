@@ -61,7 +61,7 @@ pub(crate) struct FileSystem {
     directory_entries: Mutex<moved_directories::DirectoryEntries>,
     recent_lookups: Mutex<recent_lookups::RecentLookups>,
     deferred_refusals: Mutex<refused_lookups::DeferredRefusals>,
-    open_directories: Mutex<acl_cache::OpenDirectories>,
+    open_directories: Mutex<directory::OpenDirectories>,
     kernel_permissions: kernel_permissions::KernelPermissions,
     inodes: Mutex<InodeTable>,
 }

@@ -200,10 +200,10 @@ impl FileSystem {
     ) -> Result<()> {
         let directory =
             is_directory.then(|| self.recent_lookups.lock().find_directory(caller.thread_id, parent, name));
-        let is_directory_open = self.open_directories.lock().is_open(parent);
-        let process = caller.get_thread().compute_process_hash();
-        let remover =
-            process.map(|process| stripefs_protocol::metadata::Remover { process, is_directory_open });
+        let remover = caller.get_thread().compute_process_hash().map(|process| {
+            let is_directory_open = self.open_directories.lock().is_listed_by(parent, process);
+            stripefs_protocol::metadata::Remover { process, is_directory_open }
+        });
         let user = caller.get_user();
         self.client
             .remove_entry(&user, parent, name, is_directory, directory.flatten(), remover)

@@ -34,7 +34,7 @@ pub(crate) fn unlink_file(
     let owner_uid = inode.uid;
     let orphan = unlink_entry(transaction, (parent.file, entry.cookie), inode, Some((user, name)), now)?;
     if !trash::record_cause(transaction, entry.file, cause)? {
-        trash::record_lost_link(transaction, request, cause, owner_uid)?;
+        trash::record_lost_link(transaction, (parent.file, name), user, cause, owner_uid)?;
     }
     Ok(orphan)
 }

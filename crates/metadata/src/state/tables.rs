@@ -86,6 +86,10 @@ pub(crate) const TRASH_QUEUES: Table<(AccountKey, u64), QueuedFile> = Table::new
 pub(crate) const TRASH_CAUSES: Table<FileId, stripefs_protocol::metadata::RemovalCause> = Table::new(110);
 /// By the trash key of the directory.
 pub(crate) const TRASH_HISTORIES: Table<FileId, DirectoryHistory> = Table::new(111);
+/// The highest file ID at each removal, by the trash key of the directory, the name's checksum and the file.
+pub(crate) const TRASH_NAMES: Table<((FileId, u32), FileId), FileId> = Table::new(113);
+/// The last lost file of each name that has a row in [`TRASH_NAMES`].
+pub(crate) const TRASH_NAME_LOSSES: Table<(FileId, u32), crate::namespace::trash::Loss> = Table::new(114);
 /// The longest retention of the replicas when all of them had last answered a leader.
 pub(crate) const TRASH_RETENTION: Table<(), std::time::Duration> = Table::new(112);
 pub(crate) const POLICIES: Table<Bytes, Policy> = Table::new(65);

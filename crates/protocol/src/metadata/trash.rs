@@ -79,7 +79,7 @@ pub struct DiscardListedTrash(pub DiscardTrash, pub Duration);
 pub struct Remover {
     /// Identifies a process, also among those that have had its process ID.
     pub process: u64,
-    /// The directory was open, as it is while a program removes the names that it lists there.
+    /// The process had a descriptor open through which it had listed the directory, as in a recursive removal.
     pub is_directory_open: bool,
 }
 
@@ -135,12 +135,16 @@ pub struct RemovalPage {
     /// returned since. Only the first page has this and `lost_files`.
     pub recovered_removal: Option<Removal>,
     pub lost_files: Vec<LostFile>,
+    /// For each entry of `page`, the highest file ID at its removal. A file with a higher ID was created afterwards.
+    pub max_file_ids: Vec<Option<FileId>>,
 }
 
 /// Converts the reply of a leader or a mount of version 5.
 impl From<TrashPage> for RemovalPage {
     fn from(page: TrashPage) -> Self {
-        Self { causes: vec![RemovalCause::Unknown; page.entries.len()], page, ..Self::default() }
+        let entry_count = page.entries.len();
+        let (causes, max_file_ids) = (vec![RemovalCause::Unknown; entry_count], vec![None; entry_count]);
+        Self { page, causes, max_file_ids, ..Self::default() }
     }
 }
 

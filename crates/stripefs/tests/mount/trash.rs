@@ -1,9 +1,11 @@
 //! `trash` and `undelete`, as an ordinary user runs them.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::symlink;
+use std::process::{Command, Stdio};
 
-use crate::fixture::{CommandRunner, assert_contains};
+use crate::fixture::{CommandRunner, assert_contains, wait_until};
 use crate::support::*;
 
 /// Returns the IDs and the paths below `root` in the order of the paths, and of one path the last removal first.
@@ -74,7 +76,7 @@ fn undelete_recovers_any_version_that_a_rename_has_replaced() {
 }
 
 fn run_shell(directory: &SharedDirectory, script: &str) {
-    let mut command = std::process::Command::new("bash");
+    let mut command = Command::new("bash");
     assert!(command.args(["-ec", script]).current_dir(directory.get_path(0, "")).status().unwrap().success());
 }
 
@@ -100,6 +102,102 @@ fn undelete_of_a_removed_directory_omits_what_was_removed_before() {
     assert_contains(&cluster.run_failing_command(&format!("undelete {root}/run")), "only earlier removals");
     cluster.run_command(&format!("undelete --all {root}/run"));
     assert_eq!(list_names(&directory, "run"), ["b", "c", "db", "flag", "old", "own"]);
+}
+
+/// Unlinks `names` in this order, from one process that is not the test's.
+fn remove_names(directory: &SharedDirectory, names: &str) {
+    run_shell(directory, &format!("cd run; rm {names}"));
+}
+
+#[test]
+fn undelete_returns_no_journal_beside_a_new_database() {
+    let directory = SharedDirectory::create();
+    let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
+    run_shell(&directory, "mkdir run; touch run/{input,db,db-wal,db-shm,result}; rm -r run");
+    cluster.run_command(&format!("undelete {root}/run/input"));
+    run_shell(&directory, "touch run/db");
+    assert_contains(&cluster.run_failing_command(&format!("undelete {root}/run")), "db-wal: not recovered");
+    assert_eq!(list_names(&directory, "run"), ["db", "input", "result"]);
+    cluster.run_command(&format!("undelete --as old {root}/run/db"));
+    assert_eq!(list_names(&directory, "run"), ["db", "input", "old", "old-shm", "old-wal", "result"]);
+}
+
+#[test]
+fn undelete_of_a_database_returns_its_journal_or_names_it() {
+    let directory = SharedDirectory::create();
+    let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
+    run_shell(&directory, "mkdir run; echo data | tee run/db run/db-journal >/dev/null");
+    remove_names(&directory, "db db-journal");
+    assert_contains(
+        &cluster.run_command(&format!("undelete {root}/run/db {root}/run/db-journal")),
+        "recovered: 2",
+    );
+    remove_names(&directory, "db-journal db");
+    assert_contains(
+        &cluster.run_failing_command(&format!("undelete {root}/run/db")),
+        "db-journal: not recovered",
+    );
+    assert_eq!(list_names(&directory, "run"), ["db"]);
+    cluster.run_command(&format!("undelete {root}/run/db-journal"));
+    assert_eq!(list_names(&directory, "run"), ["db", "db-journal"]);
+}
+
+#[test]
+fn undelete_omits_the_journal_of_a_successor() {
+    let directory = SharedDirectory::create();
+    let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
+    let get_path = |name| directory.get_path(0, name);
+    fs::write(get_path("db"), "earlier").unwrap();
+    fs::remove_file(get_path("db")).unwrap();
+    ["db", "db-journal"].into_iter().for_each(|name| fs::write(get_path(name), "later").unwrap());
+    fs::remove_file(get_path("db-journal")).unwrap();
+    fs::rename(get_path("db"), get_path("final")).unwrap();
+    cluster.run_command(&format!("undelete {root}"));
+    assert_eq!(list_names(&directory, ""), ["db", "final"]);
+}
+
+#[test]
+fn undelete_omits_a_journal_that_was_removed_while_its_directory_was_open() {
+    let directory = SharedDirectory::create();
+    let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
+    run_shell(&directory, "mkdir run; echo data | tee run/db run/db-journal >/dev/null");
+    let _handle = File::open(directory.get_path(0, "run")).unwrap();
+    fs::remove_file(directory.get_path(0, "run/db-journal")).unwrap();
+    fs::remove_dir_all(directory.get_path(0, "run")).unwrap();
+    cluster.run_command(&format!("undelete {root}/run"));
+    assert_eq!(list_names(&directory, "run"), ["db"]);
+}
+
+#[test]
+fn a_listing_by_another_process_splits_no_removal() {
+    let directory = SharedDirectory::create();
+    let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
+    run_shell(&directory, "mkdir run; touch run/{first,second}");
+    let mut command = Command::new("rm");
+    command.args(["-di", "run/first", "run/second", "run"]).current_dir(directory.get_path(0, ""));
+    let mut remover = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut answers = remover.stdin.take().unwrap();
+    answers.write_all(b"y\n").unwrap();
+    wait_until("the first removal", || !directory.get_path(0, "run/first").exists());
+    let mut entries = fs::read_dir(directory.get_path(0, "run")).unwrap();
+    entries.next().unwrap().unwrap();
+    answers.write_all(b"y\ny\n").unwrap();
+    assert!(remover.wait().unwrap().success());
+    cluster.run_command(&format!("undelete {root}/run"));
+    assert_eq!(list_names(&directory, "run"), ["first", "second"]);
+}
+
+#[test]
+fn undelete_returns_no_earlier_file_of_a_name_that_the_directory_has_forgotten() {
+    let directory = SharedDirectory::create();
+    let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
+    run_shell(
+        &directory,
+        "touch name other; rm name; for link in name {1..20}; do ln other $link; rm $link; done",
+    );
+    assert_contains(&cluster.run_failing_command(&format!("undelete {root}/name")), "it was a hard link");
+    run_shell(&directory, "touch name; rm name");
+    cluster.run_command(&format!("undelete {root}/name"));
 }
 
 #[test]

@@ -211,7 +211,7 @@ fn purge_name(
     now: Timestamp,
 ) -> Result<bool> {
     let inode = get_inode(transaction, file)?;
-    let change_time = inode.change_time;
+    let (change_time, owner_uid) = (inode.change_time, inode.uid);
     last_use::preserve_move_bound(transaction, position.0)?;
     let is_orphan = unlink_entry(transaction, position, inode, Some((ROOT_USER, name)), now)?.is_some();
     if !get_cluster_version(transaction)?.is_current() {
@@ -221,6 +221,13 @@ fn purge_name(
     } else {
         // A new change time would count as a use of the file's other names.
         Inode { change_time, ..get_inode(transaction, file)? }.save_inode(transaction);
+        super::trash::record_lost_link(
+            transaction,
+            (position.0, name),
+            ROOT_USER,
+            Default::default(),
+            owner_uid,
+        )?;
     }
     Ok(is_orphan)
 }

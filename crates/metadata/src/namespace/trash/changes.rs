@@ -10,7 +10,7 @@ use stripefs_protocol::compute_checksum;
 use stripefs_protocol::metadata::{DiscardTrash, FileError, LossReason, Name, Undelete, User};
 
 use super::accounts::{charge_account, discharge_accounts};
-use super::history::{record_eviction, record_recovery};
+use super::history::{delete_name, insert_name, record_eviction, record_recovery};
 use super::queries::VisibilityCheck;
 use super::{QueuedFile, Resource, TrashRecord, get_trash_key, has_more_trash};
 use crate::failure::{Result, require_condition};
@@ -55,6 +55,7 @@ pub(in crate::namespace) fn record_removal(
     };
     TRASH_INDEX.put_row(transaction, &(record.parent_key, file), &compute_checksum(&name.0));
     TRASH.put_row(transaction, &file, &record);
+    insert_name(transaction, file, &record)?;
     Ok(Some(record))
 }
 
@@ -108,6 +109,7 @@ fn delete_records(transaction: &mut dyn Transaction, files: &[FileId]) -> Result
             TRASH.delete_row(transaction, &file);
             TRASH_CAUSES.delete_row(transaction, &file);
             TRASH_INDEX.delete_row(transaction, &(record.parent_key, file));
+            delete_name(transaction, file, &record)?;
             queue_keys.extend(record.queue_keys);
             inodes.extend(record.inode);
         }

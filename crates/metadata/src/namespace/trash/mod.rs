@@ -15,7 +15,7 @@ pub(crate) use accounts::{Account, AccountKey, QueuedFile, Resource, list_accoun
 pub(crate) use changes::{TrashedOrphan, discard_files, trash_orphans, undelete_files, unpack_regular_file};
 pub(super) use changes::{delete_orphan_record, record_removal, store_inode};
 pub(crate) use eviction::{EvictionReason, evict_files, evict_without_reason, list_expired_files};
-pub(crate) use history::DirectoryHistory;
+pub(crate) use history::{DirectoryHistory, Loss};
 pub(super) use history::{record_cause, record_lost_link};
 pub(crate) use queries::list_trash;
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,13 @@ pub(crate) struct TrashRecord {
     inode: Option<Inode>,
     /// Its row in the queue of each account of its owner that it is charged to.
     queue_keys: Vec<(AccountKey, u64)>,
+}
+
+impl TrashRecord {
+    /// Returns what the files that had this name in this directory have in common.
+    fn compute_name_key(&self) -> (FileId, u32) {
+        (self.parent_key, stripefs_protocol::compute_checksum(&self.name.0))
+    }
 }
 
 /// The owner and the remover, who are `uids`, knew of a file. Anybody else might only have gained access to its

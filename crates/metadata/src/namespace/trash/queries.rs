@@ -12,7 +12,7 @@ use crate::namespace::directory::get_searchable_directory;
 use crate::namespace::permissions::{EXECUTE, READ, WRITE};
 use crate::namespace::{find_entry, get_inode};
 use crate::state::service_clock::get_service_time;
-use crate::state::tables::{TRASH, TRASH_HISTORIES, TRASH_INDEX};
+use crate::state::tables::{TRASH, TRASH_HISTORIES, TRASH_INDEX, TRASH_NAME_LOSSES, TRASH_NAMES};
 
 /// Bounds the time for which a request occupies a thread.
 const MAX_VISITED_COUNT: usize = 2048;
@@ -21,7 +21,7 @@ const MAX_FILTERED_COUNT: usize = 16_384;
 /// A mount returns the reply as an extended attribute of at most 64 KiB, which also has the lost files.
 const MAX_REPLY_BYTES: usize = 56_000;
 /// Bounds the encoding of an entry without its name.
-const ENTRY_OVERHEAD_BYTES: usize = 80;
+const ENTRY_OVERHEAD_BYTES: usize = 96;
 
 /// Decides which files of the trash `user` may list and undelete.
 pub(super) struct VisibilityCheck<'a> {
@@ -111,6 +111,7 @@ pub(crate) fn list_trash(
         service_time: get_service_time(view, boot_time)?,
     };
     let (mut reply_bytes, mut unsealed_indexes, mut causes) = (0, Vec::new(), Vec::new());
+    let mut max_file_ids = Vec::new();
     for ((_, file), checksum) in rows {
         if query.name_checksum.is_some_and(|expected| expected != checksum) {
             continue;
@@ -124,6 +125,7 @@ pub(crate) fn list_trash(
             continue;
         }
         causes.push(get_removal(view, file, &record)?.cause);
+        max_file_ids.push(TRASH_NAMES.get_row(view, &((key, checksum), file))?);
         let inode = record.inode.take().map_or_else(|| get_inode(view, file), Ok)?;
         reply_bytes += record.name.0.len() + ENTRY_OVERHEAD_BYTES;
         let summary = get_file_summary(view, file)?;
@@ -145,6 +147,11 @@ pub(crate) fn list_trash(
         }
     }
     let history = TRASH_HISTORIES.get_row(view, &key)?.filter(|_| query.after.is_none()).unwrap_or_default();
-    let (recovered_removal, lost_files) = (history.recovered_removal, history.list_lost_files(user));
-    Ok((RemovalPage { page, causes, recovered_removal, lost_files }, unsealed_indexes))
+    let name_loss = match query.name_checksum.filter(|_| query.after.is_none()) {
+        Some(checksum) => TRASH_NAME_LOSSES.get_row(view, &(key, checksum))?,
+        None => None,
+    };
+    let (recovered_removal, lost_files) =
+        (history.recovered_removal, history.list_lost_files(user, name_loss));
+    Ok((RemovalPage { page, causes, recovered_removal, lost_files, max_file_ids }, unsealed_indexes))
 }

@@ -1,5 +1,6 @@
 //! `stripefs trash`.
 
+mod journals;
 mod removals;
 mod tree;
 mod undelete;

@@ -1,32 +1,36 @@
 //! Groups removed files by the removal that took them, and decides which removal `undelete` of a directory means.
 //!
-//! An absent file has a meaning to many programs. SQLite rolls a commit back if the journal that it has removed returns.
+//! An absent file has a meaning to many programs, so what a program has removed in its normal work stays in the trash.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use stripefs_protocol::metadata::{LossReason, Removal, RemovalCause};
 
+use super::journals::find_database_name;
 use super::tree::{Content, Parent, RemovedFile, TrashTree};
 
 /// Separates the removals whose process is unknown.
 const MAX_REMOVAL_GAP: Duration = Duration::from_secs(2);
 /// Keeps an ID short enough to type.
 const PROCESS_ID_COUNT: u64 = 1_000_000_000;
-/// A removal of nothing but such files is a program's, even if it has happened only once.
-const TEMPORARY_SUFFIXES: [&[u8]; 4] = [b"-journal", b"-wal", b"-shm", b".lock"];
-/// SQLite applies such a file to the database whose name precedes the suffix.
-const JOURNAL_SUFFIXES: [&[u8]; 2] = [b"-journal", b"-wal"];
+/// A removal of nothing but such files and journals is a program's, even if it has happened only once.
+const LOCK_SUFFIX: &[u8] = b".lock";
 
 /// Even for the files that one process has removed. The next number has the temporary files of that process.
 pub type RemovalId = u64;
 
-fn is_temporary(id: RemovalId) -> bool {
+pub fn is_temporary(id: RemovalId) -> bool {
     id % 2 == 1
 }
 
 fn is_directory_open(removal: Removal) -> bool {
     matches!(removal.cause, RemovalCause::Process(remover) if remover.is_directory_open)
+}
+
+/// Returns whether the process that has removed `file` was listing its directory.
+pub fn is_walked(file: &RemovedFile) -> bool {
+    is_directory_open(file.removal)
 }
 
 pub struct Removals<'a> {
@@ -35,6 +39,8 @@ pub struct Removals<'a> {
     sequence_ends: BTreeMap<Duration, Duration>,
     /// For each file. A file that a rename has replaced belongs to no removal.
     pub ids: Vec<Option<RemovalId>>,
+    /// For each file, whether its process has removed it before it began the walk that took the directory.
+    pub precedes_walk: Vec<bool>,
     /// The files that count as temporary, although their process may have removed them with the rest.
     doubtful_indexes: Vec<usize>,
 }
@@ -48,8 +54,15 @@ impl<'a> Removals<'a> {
         let sequences = times.chunk_by(|earlier, later| *later - *earlier <= MAX_REMOVAL_GAP);
         let sequence_ends =
             sequences.flat_map(|times| times.iter().map(|&time| (time, times[times.len() - 1]))).collect();
-        let mut removals = Self { tree, sequence_ends, ids: Vec::new(), doubtful_indexes: Vec::new() };
+        let mut removals = Self {
+            tree,
+            sequence_ends,
+            ids: Vec::new(),
+            precedes_walk: Vec::new(),
+            doubtful_indexes: Vec::new(),
+        };
         removals.ids = tree.files.iter().map(|file| removals.compute_id(file.removal)).collect();
+        removals.precedes_walk = removals.find_files_before_walks();
         removals.separate_temporary_files();
         removals
     }
@@ -72,80 +85,69 @@ impl<'a> Removals<'a> {
         self.compute_id(removal).filter(|_| file.removal.service_time < removal.service_time)
     }
 
-    /// A process may both use temporary files and remove a tree.
+    pub fn have_same_remover(&self, first_index: usize, second_index: usize) -> bool {
+        self.ids[first_index]
+            .zip(self.ids[second_index])
+            .is_some_and(|(first, second)| first / 2 == second / 2)
+    }
+
+    fn list_files(&self) -> impl Iterator<Item = (usize, &RemovedFile, RemovalId)> {
+        let files = self.tree.files.iter().zip(&self.ids).enumerate();
+        files.filter_map(|(index, (file, id))| Some((index, file, (*id)?)))
+    }
+
+    /// A process may both use temporary files and remove a tree. Its walk has a known start only if that took all the
+    /// rest of the directory.
+    fn find_files_before_walks(&self) -> Vec<bool> {
+        let files = self
+            .list_files()
+            .filter(|&(_, file, id)| !file.is_directory() && self.find_directory_removal(file) == Some(id));
+        let (walked, unwalked): (Vec<_>, Vec<_>) = files.partition(|(_, file, _)| is_walked(file));
+        let mut start_times = HashMap::new();
+        for (_, file, id) in walked {
+            let time = start_times.entry((id, file.parent)).or_insert(Duration::MAX);
+            *time = file.removal.service_time.min(*time);
+        }
+        for &(_, file, id) in &unwalked {
+            if start_times.get(&(id, file.parent)).is_some_and(|&time| time <= file.removal.service_time) {
+                start_times.remove(&(id, file.parent));
+            }
+        }
+        let mut precedes_walk = vec![false; self.ids.len()];
+        for (index, file, id) in unwalked {
+            precedes_walk[index] = start_times.contains_key(&(id, file.parent));
+        }
+        precedes_walk
+    }
+
     fn separate_temporary_files(&mut self) {
-        let list_files = || {
-            let files = self.tree.files.iter().zip(&self.ids).enumerate();
-            files.filter_map(|(index, (file, id))| Some((index, file, (*id)?)))
-        };
-        let (mut name_counts, mut listed_times) = (HashMap::<_, usize>::new(), HashMap::new());
-        let (mut ordinary_ids, mut last_times, mut unlisted_times) =
-            (BTreeSet::new(), HashMap::new(), HashMap::new());
-        for (index, directory) in self.tree.directories.iter().enumerate() {
-            if let Some(removal) = directory.recovered_removal.filter(|&removal| is_directory_open(removal)) {
-                listed_times.extend(
-                    self.compute_id(removal).map(|id| ((id, Parent::Existing(index)), removal.service_time)),
-                );
-            }
-        }
-        for (_, file, id) in list_files() {
-            *name_counts.entry((id, file.parent, file.get_name())).or_default() += 1;
-            let last_time =
-                last_times.entry((id, file.parent, &file.get_name().0[..])).or_insert(Duration::ZERO);
-            *last_time = file.removal.service_time.max(*last_time);
-            if !is_directory_open(file.removal) && !file.is_directory() {
-                let time = unlisted_times.entry((id, file.parent)).or_insert(Duration::ZERO);
-                *time = file.removal.service_time.max(*time);
-            }
-            if is_directory_open(file.removal) && self.find_directory_removal(file) == Some(id) {
-                let time = listed_times.entry((id, file.parent)).or_insert(Duration::ZERO);
-                *time = file.removal.service_time.max(*time);
-            }
-            let has_suffix = TEMPORARY_SUFFIXES.iter().any(|suffix| file.get_name().0.ends_with(suffix));
+        let (mut ordinary_ids, mut name_times) = (HashSet::new(), HashMap::<_, Vec<_>>::new());
+        for (_, file, id) in self.list_files() {
+            name_times.entry((id, file.parent, file.get_name())).or_default().push(file.removal.service_time);
+            let has_suffix = find_database_name(file).is_some() || file.get_name().0.ends_with(LOCK_SUFFIX);
             // The rest of a removal that was recovered in part can be any of its files.
-            ordinary_ids.extend((!has_suffix || self.find_directory_removal(file) == Some(id)).then_some(id));
+            if !has_suffix || is_walked(file) || self.find_directory_removal(file) == Some(id) {
+                ordinary_ids.insert(id);
+            }
         }
-        // A walk keeps its directory open to the end, so another process has opened this one.
-        listed_times.retain(|key, time| unlisted_times.get(key).is_none_or(|later| later <= time));
-        let blocked_files =
-            self.tree.files.iter().filter(|file| file.get_entry().is_some_and(|entry| entry.is_name_in_use));
-        let used_names =
-            HashSet::<_>::from_iter(blocked_files.map(|file| (file.parent, &file.get_name().0[..])));
+        name_times.values_mut().for_each(|times| times.sort());
         let (mut temporary_indexes, mut doubtful_indexes) = (Vec::new(), Vec::new());
-        for (index, file, id) in list_files() {
-            let (name, time) = (&file.get_name().0[..], file.removal.service_time);
+        for (index, file, id) in self.list_files() {
+            let times = &name_times[&(id, file.parent, file.get_name())];
             let has_left_with_directory = self.find_directory_removal(file) == Some(id);
-            let listed_time = listed_times.get(&(id, file.parent));
-            let is_unlisted = !file.is_directory() && !is_directory_open(file.removal);
-            let is_repeated = name_counts[&(id, file.parent, file.get_name())] > 1;
-            let database = JOURNAL_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(*suffix));
-            // A database whose name is in use does not return, and its successor must not get this journal.
-            let database_time = database.map(|database| {
-                last_times
-                    .get(&(id, file.parent, database))
-                    .filter(|_| !used_names.contains(&(file.parent, database)))
-            });
-            let is_resumed = has_left_with_directory && matches!(file.parent, Parent::Existing(_));
-            let lacks_database = database_time == Some(None)
-                && !file.is_directory()
-                && !is_resumed
-                && (is_unlisted || !has_left_with_directory);
-            // An interrupted walk may have taken the journal first.
-            let may_be_walked = !is_unlisted || file.removal.cause == RemovalCause::Unknown;
-            let is_temporary = !ordinary_ids.contains(&id)
-                || (lacks_database && !may_be_walked)
-                || (is_unlisted && listed_time.is_some_and(|listed_time| time < *listed_time));
-            let precedes_database =
-                database_time.flatten().is_some_and(|database_time| time < *database_time);
-            let is_last = last_times[&(id, file.parent, name)] == time;
-            if is_temporary || lacks_database || (is_unlisted && (is_repeated || precedes_database)) {
+            // The files that showed where the walk began have returned.
+            let is_walk_recovered = has_left_with_directory
+                && matches!(file.parent, Parent::Existing(parent)
+                    if self.tree.directories[parent].recovered_removal.is_some_and(is_directory_open));
+            if !ordinary_ids.contains(&id) || self.precedes_walk[index] {
                 temporary_indexes.push(index);
-                doubtful_indexes.extend(
-                    (!is_temporary
-                        && is_last
-                        && (lacks_database || precedes_database || has_left_with_directory))
-                        .then_some(index),
-                );
+            } else if !file.is_directory() && !is_walked(file) && (times.len() > 1 || is_walk_recovered) {
+                let is_doubtful = has_left_with_directory && times.last() == Some(&file.removal.service_time);
+                // A doubtful journal is reported by itself, and need not hold back the tree.
+                if !is_doubtful || find_database_name(file).is_none() {
+                    temporary_indexes.push(index);
+                    doubtful_indexes.extend(is_doubtful.then_some(index));
+                }
             }
         }
         temporary_indexes.into_iter().for_each(|index| self.ids[index] = self.ids[index].map(|id| id + 1));
@@ -213,7 +215,7 @@ mod tests {
     use crate::commands::trash::tree::Directory;
 
     /// Each file is `NAME PROCESS SECOND`. A name with a slash at its end is a directory, which the later files are in.
-    /// Process 0 is unknown, and a negative one has had the directory open. A name that starts with `used` is in use.
+    /// Process 0 is unknown, and a negative one has had the directory open.
     fn select_names(files: &[&str]) -> Option<Vec<String>> {
         let root = Directory::new(&std::ffi::OsString::from(".").into());
         let (mut tree, mut parent) =
@@ -232,13 +234,14 @@ mod tests {
                 size: 0,
                 removal_time: Default::default(),
                 service_time,
-                is_name_in_use: name.starts_with("used"),
+                is_name_in_use: false,
             };
             let (removal, content) = (Removal { cause, service_time }, Content::Kept(entry));
             tree.files.push(RemovedFile {
                 parent,
                 removal,
                 content,
+                max_file_id: None,
                 age: Duration::ZERO,
                 listing_time: Instant::now(),
             });
@@ -261,35 +264,13 @@ mod tests {
     }
 
     #[test]
-    fn a_journal_that_the_removal_has_taken_returns_with_its_database() {
-        let names = select_names(&["run/ 1 10", "db -1 9", "db-journal -1 9", "db-journal 2 5"]);
-        assert_eq!(names.unwrap(), ["run/", "db", "db-journal"]);
-        assert_eq!(select_names(&["db 1 9", "db-wal 1 9"]).unwrap(), ["db", "db-wal"]);
-    }
-
-    #[test]
     fn temporary_files_are_never_the_default() {
         assert!(select_names(&["db-journal 1 9"]).unwrap().is_empty());
         assert_eq!(select_names(&["result 1 9", "flag 1 8", "flag 1 7"]).unwrap(), ["result"]);
     }
 
     #[test]
-    fn a_journal_without_its_database_stays_in_the_trash() {
-        assert_eq!(select_names(&["db-journal 2 12", "result 1 9", "db-journal 1 8"]).unwrap(), ["result"]);
-    }
-
-    #[test]
-    fn a_journal_does_not_return_beside_a_new_database() {
-        assert_eq!(select_names(&["used.db-journal 1 9", "used.db 1 8"]).unwrap(), ["used.db"]);
-    }
-
-    #[test]
-    fn a_journal_of_an_interrupted_walk_is_ambiguous() {
-        assert_eq!(select_names(&["db-wal -1 9", "result -1 8"]), None);
-    }
-
-    #[test]
-    fn a_listing_by_another_process_splits_no_removal() {
+    fn a_listing_that_ends_before_the_last_file_splits_no_removal() {
         let names = select_names(&["run/ 1 10", "third 1 9", "second -1 8", "first 1 7"]);
         assert_eq!(names.unwrap(), ["run/", "third", "second", "first"]);
     }
@@ -297,14 +278,9 @@ mod tests {
     #[test]
     fn a_file_that_may_be_temporary_or_part_of_the_tree_is_ambiguous() {
         for process in [0, 1] {
-            let format_files =
-                |files: [(&str, u8); 3]| files.map(|(name, second)| format!("{name} {process} {second}"));
-            for files in
-                [[("run/", 10), ("db", 9), ("db-journal", 8)], [("run/", 10), ("output", 9), ("output", 8)]]
-            {
-                let lines = format_files(files);
-                assert_eq!(select_names(&lines.each_ref().map(String::as_str)), None, "{lines:?}");
-            }
+            let lines = [("run/", 10), ("output", 9), ("output", 8)]
+                .map(|(name, second)| format!("{name} {process} {second}"));
+            assert_eq!(select_names(&lines.each_ref().map(String::as_str)), None, "{lines:?}");
         }
     }
 

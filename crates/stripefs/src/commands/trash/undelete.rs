@@ -1,10 +1,11 @@
 //! `stripefs undelete`.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -18,7 +19,8 @@ use stripefs_protocol::metadata::{LossReason, MAX_TRASH_BATCH_SIZE, Name, TrashQ
 use stripefs_terminal::output::{format_table, print_diagnostic, print_line};
 
 use super::format_age;
-use super::removals::{RemovalId, Removals};
+use super::journals::{JOURNAL_SUFFIXES, JournalVerdict, find_database_name, select_journals};
+use super::removals::{RemovalId, Removals, is_temporary};
 use super::tree::{
     Content, Directory, DirectoryHandle, Parent, RemovedFile, TrashTree, list_files, split_name,
 };
@@ -48,7 +50,7 @@ pub struct UndeleteArguments {
     /// directory, or the only one]
     #[arg(long = "removal", value_name = "ID", value_delimiter = ',')]
     removals: Vec<RemovalId>,
-    /// Below a directory, give each missing name its last file, also the journals and lock files that programs have removed
+    /// Below a directory, give each missing name its last file, also the lock files that programs have removed
     #[arg(long, conflicts_with = "removals")]
     all: bool,
     /// The former path, under a mount or as stripefs:/PATH. For an existing directory, what was removed below it
@@ -110,12 +112,24 @@ fn format_removals(
     (!rows.is_empty()).then(|| format!("{table}{suffix}"))
 }
 
+/// The indexes and new names of files that return together or not at all.
+type FileGroup = Vec<(usize, Name)>;
+
+struct Selection {
+    is_selected: Vec<bool>,
+    journal_verdicts: HashMap<usize, JournalVerdict>,
+    /// A table of the removals that stay in the trash.
+    other_removals: Option<String>,
+}
+
 /// One run of `undelete`.
 struct Recovery<'a> {
     arguments: &'a UndeleteArguments,
     access: FileAccess,
     start_time: Instant,
     recovered_count: Cell<usize>,
+    /// The directories and names of the journals that have returned with an argument, since `db*` names those too.
+    recovered_journals: RefCell<HashSet<(PathBuf, Name)>>,
 }
 
 impl Recovery<'_> {
@@ -126,7 +140,7 @@ impl Recovery<'_> {
         self.arguments.within.is_none_or(|seconds| age.as_secs() <= seconds.unsigned_abs())
     }
 
-    /// Returns the recent files called `name` that were removed from the last file of `tree`, or else from its directory.
+    /// Returns the files called `name` that were removed from the last file of `tree`, or else from its directory.
     async fn list_named_files(&self, tree: &TrashTree, name: &Name) -> Result<Vec<RemovedFile>> {
         let query = TrashQuery {
             removed_directory: tree.files.last().and_then(RemovedFile::get_entry).map(|entry| entry.file),
@@ -135,7 +149,7 @@ impl Recovery<'_> {
         };
         let parent = tree.files.len().checked_sub(1).map_or(Parent::Existing(0), Parent::Removed);
         let (mut files, _) = list_files(&self.access, &tree.directories[0].handle, parent, query).await?;
-        files.retain(|file| file.get_name() == name && self.is_recent(file));
+        files.retain(|file| file.get_name() == name);
         Ok(files)
     }
 
@@ -144,7 +158,8 @@ impl Recovery<'_> {
         let Some((directory, name)) = split_name(location) else { return };
         let tree = TrashTree { directories: vec![Directory::new(&directory)], files: Vec::new() };
         // The parent may be unreadable, or outside the mount.
-        if self.list_named_files(&tree, &name).await.iter().flatten().any(|file| file.get_entry().is_some()) {
+        let files = self.list_named_files(&tree, &name).await.unwrap_or_default();
+        if files.iter().any(|file| file.get_entry().is_some() && self.is_recent(file)) {
             print_diagnostic(format_args!(
                 "stripefs: {}: the trash has an earlier file or tree of this name; pass --as NAME to recover it",
                 location.format_argument()
@@ -152,8 +167,9 @@ impl Recovery<'_> {
         }
     }
 
-    /// Returns the removed ancestors of `location`, and as the last file the one that had this path.
-    async fn find_removed_path(&self, location: &Location) -> Result<TrashTree> {
+    /// Returns the removed ancestors of `location`, the file that had this path, and the number of those. The journals
+    /// of that name follow them.
+    async fn find_removed_path(&self, location: &Location) -> Result<(TrashTree, usize)> {
         let (mut directory, mut names) = (location.clone(), Vec::new());
         while names.is_empty() || !self.access.is_directory(&directory).await? {
             let (parent, name) = split_name(&directory).context("the path has no file name")?;
@@ -161,8 +177,10 @@ impl Recovery<'_> {
             directory = parent;
         }
         let mut tree = TrashTree { directories: vec![Directory::new(&directory)], files: Vec::new() };
+        let mut journals = Vec::new();
         while let Some(name) = names.pop() {
             let is_selected = |file: &RemovedFile| match self.arguments.id {
+                _ if !self.is_recent(file) => false,
                 _ if !names.is_empty() => file.is_directory(),
                 Some(id) => file.get_entry().is_some_and(|entry| entry.file.0 == id),
                 None => true,
@@ -180,16 +198,24 @@ impl Recovery<'_> {
                     describe_loss(lost.reason)
                 ),
             }
+            for suffix in JOURNAL_SUFFIXES.into_iter().filter(|_| !file.is_directory()) {
+                journals
+                    .extend(self.list_named_files(&tree, &[&name.0[..], suffix].concat()[..].into()).await?);
+            }
             tree.files.push(file);
         }
-        Ok(tree)
+        let path_length = tree.files.len();
+        tree.files.extend(journals.into_iter().filter(|file| !file.is_directory()));
+        Ok((tree, path_length))
     }
 
-    /// Returns whether each file is to be recovered, and a table of the other removals. The first `path_length` files lead
-    /// to the argument.
-    fn select_files(&self, tree: &TrashTree, path_length: usize) -> Result<(Vec<bool>, Option<String>)> {
+    /// The first `path_length` files lead to the argument.
+    fn select_files(&self, tree: &TrashTree, path_length: usize) -> Result<Selection> {
         let (removals, file_count) = (Removals::new(tree), tree.files.len());
-        let is_recent = |index: usize| index + 1 >= path_length && self.is_recent(&tree.files[index]);
+        let is_tree = path_length == 0 || tree.files[path_length - 1].is_directory();
+        let argument_indexes = path_length.saturating_sub(1)..if is_tree { file_count } else { path_length };
+        let is_recent =
+            |index: usize| argument_indexes.contains(&index) && self.is_recent(&tree.files[index]);
         let mut is_blocked = vec![false; file_count];
         for (index, file) in tree.files.iter().enumerate().skip(path_length) {
             is_blocked[index] = file.get_entry().is_some_and(|entry| entry.is_name_in_use)
@@ -221,6 +247,11 @@ impl Recovery<'_> {
         }
         let is_requested = |index: usize| match &tree.files[index].content {
             _ if !self.arguments.all => removals.ids[index].is_some_and(|id| ids.contains(&id)),
+            _ if find_database_name(&tree.files[index]).is_some()
+                && removals.ids[index].is_some_and(is_temporary) =>
+            {
+                false
+            }
             Content::Kept(_) => !is_blocked[index],
             Content::Lost(lost) => lost.reason != LossReason::OtherLink && !is_blocked[index],
         };
@@ -232,35 +263,39 @@ impl Recovery<'_> {
                 is_selected[parent] = true;
             }
         }
+        let journal_verdicts = select_journals(tree, &removals, &mut is_selected, path_length);
         let other_indexes = (0..file_count).filter(is_recoverable).filter(|&index| !is_selected[index]);
         let other_removals = format_removals(tree, &removals, other_indexes, MAX_MENTIONED_COUNT);
-        Ok((is_selected, other_removals))
+        Ok(Selection { is_selected, journal_verdicts, other_removals })
     }
 
-    /// Recovers the files at `indexes`, which were removed from `directory`. Returns the result of each.
+    /// Recovers `groups`, which were removed from `directory`. Returns the result of each.
     async fn undelete_files(
         &self,
         tree: &TrashTree,
         directory: &DirectoryHandle,
-        files: &[(usize, &Name)],
+        groups: &[FileGroup],
     ) -> Vec<Result<()>> {
-        let undelete_batch = async |batch: &[(usize, &Name)]| {
-            let entries = batch
-                .iter()
-                .filter_map(|&(index, name)| Some((tree.files[index].get_entry()?.file, name.clone())));
-            self.access.undelete_files(&directory.location, entries.collect()).await?;
-            self.recovered_count.update(|count| count + batch.len());
+        let undelete_batch = async |batch: &[FileGroup]| {
+            let files = batch.iter().flatten();
+            let entries = Vec::from_iter(
+                files.filter_map(|(index, name)| Some((tree.files[*index].get_entry()?.file, name.clone()))),
+            );
+            let entry_count = entries.len();
+            self.access.undelete_files(&directory.location, entries).await?;
+            self.recovered_count.update(|count| count + entry_count);
             Ok(())
         };
         let mut results = Vec::new();
-        for batch in files.chunks(MAX_TRASH_BATCH_SIZE) {
+        let max_group_size = groups.iter().map(Vec::len).max().unwrap_or(1);
+        for batch in groups.chunks(MAX_TRASH_BATCH_SIZE / max_group_size) {
             match undelete_batch(batch).await {
                 Ok(()) => results.extend(batch.iter().map(|_| Ok(()))),
                 Err(error) if batch.len() == 1 => results.push(Err(error)),
                 // One refusal fails the whole batch.
                 Err(_) => {
-                    for file in batch {
-                        results.push(undelete_batch(std::slice::from_ref(file)).await);
+                    for group in batch {
+                        results.push(undelete_batch(std::slice::from_ref(group)).await);
                     }
                 }
             }
@@ -269,11 +304,19 @@ impl Recovery<'_> {
     }
 
     /// Gives each name its last selected file, and reports those that cannot return.
-    async fn recover_files(&self, tree: &TrashTree, is_selected: &[bool], path_length: usize) -> Result<()> {
-        let (mut failures, mut children) = (FailureCounter::default(), HashMap::<_, Vec<_>>::new());
-        let (mut names, mut is_omitted) = (std::collections::HashSet::new(), vec![false; tree.files.len()]);
-        for (index, file) in tree.files.iter().enumerate().filter(|(index, _)| is_selected[*index]) {
+    async fn recover_files(&self, tree: &TrashTree, selection: &Selection, path_length: usize) -> Result<()> {
+        let (mut failures, mut children) = (FailureCounter::default(), HashMap::<_, Vec<FileGroup>>::new());
+        let (mut names, mut is_omitted) = (HashSet::new(), vec![false; tree.files.len()]);
+        let mut journals = HashMap::<_, Vec<_>>::new();
+        for (&index, &verdict) in &selection.journal_verdicts {
+            if let JournalVerdict::Paired(database) = verdict {
+                journals.entry(database).or_default().push(index);
+            }
+        }
+        for (index, file) in tree.files.iter().enumerate().filter(|(index, _)| selection.is_selected[*index])
+        {
             let new_name = self.arguments.new_name.as_ref().filter(|_| index + 1 == path_length);
+            let verdict = selection.journal_verdicts.get(&index);
             let print_notice = |reason: &str| {
                 print_diagnostic(format_args!(
                     "stripefs: {}: {reason}",
@@ -287,12 +330,27 @@ impl Recovery<'_> {
                 continue;
             }
             match &file.content {
+                Content::Kept(_) if matches!(verdict, Some(JournalVerdict::Paired(_))) => {}
+                Content::Kept(entry) if verdict.is_some() => {
+                    let error = anyhow!(
+                        "not recovered, because a journal that is stale or of another database damages a database; if this \
+                         one was in use at the removal, pass its path with --id {} before you open the database",
+                        entry.file.0
+                    );
+                    failures.record_result(&tree.build_path(index), Err(error))?
+                }
                 Content::Kept(entry) if entry.is_name_in_use && new_name.is_none() => {
                     print_notice("not recovered, because another file has this name; pass it with --as NAME")
                 }
                 Content::Kept(entry) => {
                     is_omitted[index] = false;
-                    children.entry(file.parent).or_default().push((index, new_name.unwrap_or(&entry.name)));
+                    let name = new_name.unwrap_or(&entry.name);
+                    let members = std::iter::once(index).chain(journals.remove(&index).unwrap_or_default());
+                    let group = members.map(|index| {
+                        let suffix = &tree.files[index].get_name().0[entry.name.0.len()..];
+                        (index, [&name.0[..], suffix].concat()[..].into())
+                    });
+                    children.entry(file.parent).or_default().push(group.collect());
                 }
                 Content::Lost(lost) => {
                     let mut reason = format!("not recovered, because {}", describe_loss(lost.reason));
@@ -322,7 +380,12 @@ impl Recovery<'_> {
                 .map(recover_directory)
                 .buffered(CONCURRENT_PATH_COUNT);
             while let Some((results, files, handle)) = recoveries.next().await {
-                for (result, &(index, name)) in results.into_iter().zip(files) {
+                for (result, group) in results.into_iter().zip(files) {
+                    let (index, ref name) = group[0];
+                    let result = match &group[1..] {
+                        [] => result,
+                        _ => result.context("cannot recover this database together with its journals"),
+                    };
                     let has_children = children.contains_key(&Parent::Removed(index));
                     match result.and_then(|()| has_children.then(|| handle.open_child(name)).transpose()) {
                         Ok(child) => level.extend(child.map(|child| (Parent::Removed(index), child))),
@@ -335,6 +398,11 @@ impl Recovery<'_> {
     }
 
     async fn recover_path(&self, location: &Location) -> Result<()> {
+        let split_argument = split_name(location).map(|(directory, name)| (directory.get_argument(), name));
+        if split_argument.as_ref().is_some_and(|argument| self.recovered_journals.borrow().contains(argument))
+        {
+            return Ok(());
+        }
         let names_file = self.arguments.id.is_some() || self.arguments.new_name.is_some();
         let (tree, path_length, listing_result) = if !names_file
             && self.access.is_directory(location).await?
@@ -344,14 +412,19 @@ impl Recovery<'_> {
             let (tree, result) = TrashTree::load_tree(&self.access, location).await;
             (tree, 0, result)
         } else {
-            let mut tree = self.find_removed_path(location).await?;
-            let path_length = tree.files.len();
+            let (mut tree, path_length) = self.find_removed_path(location).await?;
             tree.load_descendants(&self.access, path_length - 1).await?;
             (tree, path_length, Ok(()))
         };
-        let (is_selected, other_removals) = self.select_files(&tree, path_length)?;
-        let result = self.recover_files(&tree, &is_selected, path_length).await;
-        if let Some(table) = other_removals {
+        let selection = self.select_files(&tree, path_length)?;
+        let result = self.recover_files(&tree, &selection, path_length).await;
+        if let (Ok(()), Some((directory, _))) = (&result, split_argument) {
+            let journals = selection.journal_verdicts.iter().filter(|(_, verdict)| matches!(verdict, JournalVerdict::Paired(database) if database + 1 == path_length));
+            self.recovered_journals.borrow_mut().extend(
+                journals.map(|(&index, _)| (directory.clone(), tree.files[index].get_name().clone())),
+            );
+        }
+        if let Some(table) = selection.other_removals {
             print_diagnostic(format_args!(
                 "stripefs: {}: other removals stay in the trash; --removal ID recovers one\n{table}",
                 location.format_argument()
@@ -372,6 +445,7 @@ impl UndeleteArguments {
             access: FileAccess::new(selector, &self.paths),
             start_time: Instant::now(),
             recovered_count: Default::default(),
+            recovered_journals: Default::default(),
         };
         let mut failures = FailureCounter::default();
         for location in &self.paths {

@@ -172,6 +172,8 @@ async fn one_run_purges_all_names_of_a_file_and_counts_its_bytes_once() {
     let run = setup.run_policy().await;
     assert_eq!((run.file_count, run.bytes), (300, UNIT));
     assert_eq!(list_names(&setup.client, ALICE, setup.shared).await.len(), 1);
+    let page = setup.client.list_removals(ALICE, setup.shared, Default::default()).await.unwrap();
+    assert_eq!(page.lost_files.iter().map(|file| 1 + file.further_count).sum::<u64>(), 299);
 }
 
 #[tokio::test(start_paused = true)]

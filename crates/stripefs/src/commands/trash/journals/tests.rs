@@ -1,0 +1,164 @@
+//! Random histories of one database and its journal, whose true owners the model knows.
+
+use std::time::{Duration, Instant};
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use stripefs_layout::FileId;
+use stripefs_protocol::metadata::{FileKind, Removal, RemovalCause, Remover, TrashEntry};
+
+use super::*;
+use crate::commands::trash::tree::{Content, Directory, Parent};
+
+const DATABASE_NAME: &str = "db";
+
+#[derive(Clone, Copy)]
+struct Journal {
+    file: FileId,
+    database: FileId,
+}
+
+#[derive(Default)]
+struct Model {
+    max_file_id: u64,
+    database: Option<FileId>,
+    journal: Option<Journal>,
+    /// The earliest removal first.
+    removed_files: Vec<RemovedFile>,
+    /// The journal that each removed database needs.
+    required_journals: HashMap<FileId, FileId>,
+    /// Logs that were checkpointed into a database which has not changed since.
+    idempotent_journals: HashMap<FileId, FileId>,
+}
+
+impl Model {
+    fn allocate_file(&mut self) -> FileId {
+        self.max_file_id += 1;
+        FileId(self.max_file_id)
+    }
+
+    fn record_removal(&mut self, file: FileId, name: &str, cause: RemovalCause) {
+        let service_time = Duration::from_secs(self.removed_files.len() as u64);
+        let entry = TrashEntry {
+            name: name.as_bytes().into(),
+            file,
+            kind: FileKind::Regular,
+            uid: 0,
+            size: 1,
+            removal_time: Default::default(),
+            service_time,
+            is_name_in_use: false,
+        };
+        self.removed_files.push(RemovedFile {
+            parent: Parent::Existing(0),
+            removal: Removal { cause, service_time },
+            content: Content::Kept(entry),
+            max_file_id: Some(FileId(self.max_file_id)),
+            age: Duration::ZERO,
+            listing_time: Instant::now(),
+        });
+    }
+
+    fn remove_database(&mut self, cause: RemovalCause) {
+        if let Some(database) = self.database.take() {
+            self.required_journals.extend(self.journal.map(|journal| (database, journal.file)));
+            self.record_removal(database, DATABASE_NAME, cause);
+        }
+    }
+
+    fn remove_journal(&mut self, name: &str, cause: RemovalCause) -> Option<Journal> {
+        let journal = self.journal.take()?;
+        self.record_removal(journal.file, name, cause);
+        Some(journal)
+    }
+
+    fn run_step(&mut self, generator: &mut StdRng, journal_name: &str, is_finalized: bool) {
+        let remover =
+            Remover { process: generator.random_range(0..3), is_directory_open: generator.random() };
+        let cause = if is_finalized && remover.process > 0 {
+            RemovalCause::Process(remover)
+        } else {
+            RemovalCause::Unknown
+        };
+        match (generator.random_range(0..8), self.database) {
+            (0..3, None) => {
+                // SQLite removes a journal that it finds beside an empty database.
+                self.remove_journal(journal_name, cause);
+                self.database = Some(self.allocate_file());
+            }
+            (0..3, Some(database)) if self.journal.is_none() => {
+                self.idempotent_journals.remove(&database);
+                self.journal = Some(Journal { file: self.allocate_file(), database });
+            }
+            // A commit, or the last close.
+            (0..4, Some(_)) => {
+                let journal =
+                    self.remove_journal(journal_name, cause).filter(|_| journal_name.ends_with("-wal"));
+                self.idempotent_journals.extend(journal.map(|journal| (journal.database, journal.file)));
+            }
+            // A rename to another directory.
+            (4, _) => self.database = None,
+            (5, _) => self.remove_database(cause),
+            (6, _) => {
+                self.remove_database(cause);
+                self.remove_journal(journal_name, cause);
+            }
+            (_, database) => {
+                let journal = self.remove_journal(journal_name, cause);
+                self.remove_database(cause);
+                self.required_journals
+                    .extend(database.zip(journal).map(|(database, journal)| (database, journal.file)));
+            }
+        }
+    }
+
+    /// Returns the trash as the leader lists it.
+    fn build_tree(&mut self, is_finalized: bool) -> TrashTree {
+        let mut files = Vec::from_iter(self.removed_files.drain(..).rev());
+        for file in &mut files {
+            let is_journal = find_database_name(file).is_some();
+            file.max_file_id = file.max_file_id.filter(|_| is_finalized);
+            if let Content::Kept(entry) = &mut file.content {
+                entry.is_name_in_use =
+                    if is_journal { self.journal.is_some() } else { self.database.is_some() };
+            }
+        }
+        TrashTree { directories: vec![Directory::new(&std::ffi::OsString::from(".").into())], files }
+    }
+}
+
+/// The selection is random too, since the options and a partial recovery can give any.
+#[test]
+fn a_journal_returns_only_with_its_database_and_a_required_one_is_never_omitted_silently() {
+    let (mut paired_count, mut doubtful_count) = (0, 0);
+    for seed in 0..50_000 {
+        let (generator, mut model) = (&mut StdRng::seed_from_u64(seed), Model::default());
+        let (journal_name, is_finalized) = (["db-journal", "db-wal"][seed as usize % 2], seed % 5 > 0);
+        (0..generator.random_range(1..16))
+            .for_each(|_| model.run_step(generator, journal_name, is_finalized));
+        let tree = model.build_tree(is_finalized);
+        let get_file = |index: usize| tree.files[index].get_entry().unwrap().file;
+        let mut is_selected = Vec::from_iter(tree.files.iter().map(|_| generator.random()));
+        let verdicts = select_journals(&tree, &Removals::new(&tree), &mut is_selected, 0);
+
+        let mut selected_indexes = (0..tree.files.len()).filter(|&index| is_selected[index]);
+        let is_journal = |index: &usize| find_database_name(&tree.files[*index]).is_some();
+        assert!(selected_indexes.clone().filter(is_journal).eq(verdicts.keys().copied()), "seed {seed}");
+        let database = selected_indexes.find(|index| !is_journal(index)).filter(|_| model.database.is_none());
+        let required_journal =
+            database.and_then(|index| model.required_journals.get(&get_file(index)).copied());
+        let verdict = verdicts.iter().next().map(|(&index, &verdict)| (get_file(index), verdict));
+        if let Some((journal, JournalVerdict::Paired(index))) = verdict {
+            let is_idempotent = model.idempotent_journals.get(&get_file(index)) == Some(&journal);
+            assert!(
+                Some(index) == database && (required_journal == Some(journal) || is_idempotent),
+                "seed {seed}"
+            );
+            paired_count += 1;
+        } else if required_journal.is_some() && model.journal.is_none() {
+            assert_eq!(verdict.map(|(_, verdict)| verdict), Some(JournalVerdict::Doubtful), "seed {seed}");
+            doubtful_count += 1;
+        }
+    }
+    assert!(paired_count > 500 && doubtful_count > 500, "{paired_count} paired, {doubtful_count} doubtful");
+}
