@@ -1,6 +1,7 @@
 //! Runs the policies, and answers the requests about them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use stripefs_consensus::View;
 use stripefs_controller_state::record::tables::Counters;
-use stripefs_layout::{FileId, Timestamp};
+use stripefs_layout::{FileId, KIB, Timestamp};
 use stripefs_protocol::metadata::*;
 
 use super::Leader;
@@ -31,13 +32,18 @@ const MAX_QUEUED_MIGRATION_COUNT: u64 = 4096;
 
 /// The leader checks this outside apply, because earlier releases have stored such rules.
 fn check_conditions(rule: &PolicyRule) -> Result<()> {
-    // 0.5.0 has stored `--size 1G` as `find` reads it, rounded up.
-    if let Some(size) =
-        rule.size.as_ref().filter(|size| *size.start() == 1 && (2..u64::MAX).contains(size.end()))
+    // 0.5.0 has stored a size without a sign as `find` reads it: `2G` as the second GiB, and `0.5G` as 0 to 512 MiB. Only
+    // its alignment tells the latter from a size with a minus sign.
+    let has_sign = |size: &RangeInclusive<u64>| {
+        *size.end() == u64::MAX || (*size.start() == 0 && (size.end() + 1).is_multiple_of(KIB))
+    };
+    if let Some(size) = rule.size.as_ref().filter(|size| size.start() != size.end() && !has_sign(size))
         && rule.action == PolicyAction::Purge
     {
         let reason = format!(
-            "its size selects every file of up to {} bytes; add it again with + or - before the size",
+            "its size selects every file of {} to {} bytes, as one without a sign did in 0.5.0; add it with + before \
+             the size, or with - before a multiple of 1K",
+            size.start(),
             size.end()
         );
         return Err(MetadataError::InvalidRequest(reason).into());

@@ -270,6 +270,15 @@ fn revocation_reads_a_host_list_and_reports_a_similar_name_that_keeps_its_access
     assert_eq!(fs::read(machines.get_path("mnt/file")).unwrap_err().raw_os_error(), Some(libc::EACCES));
 }
 
+#[test]
+fn a_revoked_list_includes_the_name_with_its_text() {
+    let machines = Machines::start();
+    let ambiguous = machines.build_command("credential revoke").arg("Smith, Alice").output();
+    assert_contains(&crate::fixture::expect_failure(ambiguous.unwrap()), "--name");
+    assert_eq!(machines.run_command("credential revoke ops[2]"), "revoked: ops2\nrevoked: ops[2]\n");
+    assert_eq!(machines.run_command("credential revoke --undo ops[2]"), "");
+}
+
 /// A file system that is unmounted when it is dropped.
 struct Disk(PathBuf);
 

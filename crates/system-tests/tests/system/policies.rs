@@ -324,7 +324,17 @@ async fn unused_files_migrate_to_another_pool() {
 #[tokio::test(start_paused = true)]
 async fn a_purge_with_the_rounded_size_of_version_5_is_refused() {
     let setup = Setup::start().await;
-    let rule = PolicyRule { size: Some(1..=1 << 30), ..setup.build_rule(PolicyAction::Purge, AGE_SECONDS) };
-    let error = setup.add_policy("purge", rule).await.unwrap_err();
-    assert!(error.to_string().contains("every file of up to"), "{error}");
+    let build_rule =
+        |size| PolicyRule { size: Some(size), ..setup.build_rule(PolicyAction::Purge, AGE_SECONDS) };
+    // `1G`, `0.5G`, `0.3G` and `2G`.
+    for size in [1..=1 << 30, 0..=1 << 29, 0..=322_122_547, (1 << 30) + 1..=2 << 30] {
+        let error = setup.add_policy("purge", build_rule(size)).await.unwrap_err();
+        assert!(error.to_string().contains("without a sign"), "{error}");
+    }
+    // `+0.5G`, `-0.5G` and `100`.
+    for (name, size) in
+        [("larger", (1 << 29) + 1..=u64::MAX), ("smaller", 0..=(1 << 29) - 1), ("exact", 100..=100)]
+    {
+        setup.add_policy(name, build_rule(size)).await.unwrap();
+    }
 }

@@ -12,6 +12,8 @@ use stripefs_terminal::output::{ProgressUnit, create_progress_bar, escape_path, 
 
 use super::revocation::RevokeArguments;
 
+pub const MAX_NAME_LENGTH: usize = 255;
+
 #[derive(Clone, Copy, ValueEnum)]
 pub enum RoleArgument {
     /// A metadata replica or storage server
@@ -49,7 +51,11 @@ pub struct HolderArguments {
 impl HolderArguments {
     fn list_names(&self) -> Result<Vec<String>> {
         if let Some(name) = &self.name {
-            ensure!((1..=255).contains(&name.len()), "--name has {} bytes; expected 1 to 255", name.len());
+            ensure!(
+                (1..=MAX_NAME_LENGTH).contains(&name.len()),
+                "--name has {} bytes; expected 1 to {MAX_NAME_LENGTH}",
+                name.len()
+            );
             return Ok(vec![name.clone()]);
         }
         let hosts = match &self.hosts_from {

@@ -15,6 +15,8 @@ use stripefs_rpc::{Credential, Lane, TlsTransport, Transport};
 use stripefs_terminal::host_list::expand_name;
 use stripefs_terminal::output::{escape_text, print_diagnostic, print_json, print_line};
 
+use super::credential::MAX_NAME_LENGTH;
+
 /// Make every node refuse the credentials with these names; without any, list the revoked names
 #[derive(Args)]
 #[command(after_help = "Examples:
@@ -79,28 +81,44 @@ async fn set_revocation(administration: &Administration, names: Vec<String>, is_
     Ok(())
 }
 
+/// Several lines are the content of a host file.
+fn has_ambiguous_separator(argument: &str) -> bool {
+    !argument.contains('\n') && argument.contains([' ', '\t', '#'])
+}
+
+fn may_be_list_or_name(argument: &str) -> bool {
+    argument.len() <= MAX_NAME_LENGTH && argument.contains(['[', ',']) && !argument.contains('\n')
+}
+
 impl RevokeArguments {
-    /// Expands the host lists. `credential issue --name` accepts any text, so a known name is literal.
-    fn list_names(&self, known_names: &BTreeSet<String>) -> Result<Vec<String>> {
+    /// Expands the host lists. `credential issue --name` accepts any text, and the cluster does not know which credentials
+    /// exist. So a list also stands for the name with its text, and for nothing else if `is_literal` holds.
+    fn list_names(&self, is_literal: impl Fn(&String) -> bool) -> Result<Vec<String>> {
         let mut names = Vec::from_iter(self.literal_name.clone());
         for argument in &self.names {
-            if known_names.contains(argument) {
+            if is_literal(argument) {
                 names.push(argument.clone());
                 continue;
             }
             ensure!(
-                argument.contains(['[', ',', '\n']) || !argument.contains([' ', '\t', '#']),
-                "{argument:?} may be one name or a list; separate hosts with commas, or pass one name with --name"
+                !has_ambiguous_separator(argument),
+                "{argument:?} may be one name or a list; separate hosts with commas and no spaces, or pass one name with --name"
             );
             names.extend(expand_name(argument)?);
+            names.extend(may_be_list_or_name(argument).then(|| argument.clone()));
         }
         Ok(names)
     }
 
     async fn undo_revocation(&self, administration: &Administration) -> Result<()> {
         let revoked = BTreeSet::from_iter(administration.call(ListRevokedNames).await?);
-        let names = self.list_names(&revoked)?;
-        let other_names = Vec::from_iter(names.iter().filter(|name| !revoked.contains(*name)));
+        let names = self.list_names(|name| {
+            revoked.contains(name)
+                && (!may_be_list_or_name(name) || has_ambiguous_separator(name) || expand_name(name).is_err())
+        })?;
+        let other_names = Vec::from_iter(
+            names.iter().filter(|name| !revoked.contains(*name) && !may_be_list_or_name(name)),
+        );
         if !other_names.is_empty() {
             print_diagnostic(format_args!("these names were not revoked: {other_names:?}"));
         }
@@ -111,12 +129,14 @@ impl RevokeArguments {
     async fn revoke_names(&self, administration: &Administration, credential: &Credential) -> Result<()> {
         let clients = administration.call(ListClients { sessions: None }).await?;
         let mut used_names = BTreeSet::from_iter(clients.into_iter().map(|client| client.credential_name));
-        let names = self.list_names(&used_names)?;
+        let names = self.list_names(|name| used_names.contains(name))?;
         let status = administration.get_status().await?;
         check_names(&names, &status, credential).await?;
         set_revocation(administration, names.clone(), true).await?;
 
-        let unused_names = Vec::from_iter(names.iter().filter(|name| !used_names.contains(*name)));
+        let unused_names = Vec::from_iter(names.iter().filter(|name| {
+            !used_names.contains(*name) && (self.literal_name.is_some() || !may_be_list_or_name(name))
+        }));
         if !unused_names.is_empty() {
             print_diagnostic(format_args!(
                 "no session has these names, so check their spelling: {unused_names:?}"
