@@ -10,8 +10,11 @@
 
 A mirror brought a replaced copy back, as a second tester showed, so `tier configure` now starts the search for orphans.
 
-**What remains.** The seconds until that search ends, and files that 0.5.0 has released while deletions failed.
+That left the seconds until the search ends, and the files that 0.5.0 has released while deletions failed. Both need a backup from before the move or the finalization, since a later
+one knows the newer copy. So a restore from such a backup does doubt every copy that is older than an unreadable one, and lists its file as `outdated`. Deleting the mirror's orphans
+before the move was rejected: it needs new requests, and would not cover 0.5.0.
 
-**Test.** `archive::tier_changes::a_release_waits_for_the_deletion_of_the_replaced_copy`.
+**Tests.** `archive::tier_changes::a_release_waits_for_the_deletion_of_the_replaced_copy`, `a_replaced_copy_that_a_mirror_has_kept_is_not_taken_for_the_newest`,
+`a_replaced_copy_beside_an_unreadable_newer_one_is_outdated`.
 
 **Cost.** A release right after a second `archive` waits about 4 s, and for as long as the tier refuses deletions. The tester's script therefore no longer gets past its second release.

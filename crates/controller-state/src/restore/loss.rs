@@ -22,6 +22,8 @@ pub struct TierLoss {
     pub last_abandoned_copy: ArchiveCopyId,
     /// A copy that is newer than the backup has no readable manifest.
     pub has_unassigned_copy: bool,
+    /// The last such copy, if the tier may still have the copy that it has replaced.
+    pub last_replacing_copy: ArchiveCopyId,
 }
 
 impl TierLoss {
@@ -29,8 +31,7 @@ impl TierLoss {
     pub(super) fn can_hide_copy(&self, record: &FileRecord, evidence: &FileEvidence) -> bool {
         let newest_copy = evidence.copies.last().map(|copy| copy.id).unwrap_or_default();
         let is_abandoned = |copy| newest_copy < copy && copy <= self.last_abandoned_copy;
-        // A file is released only after the deletion of its previous copy.
-        newest_copy < self.last_hidden_copy
+        newest_copy < self.last_hidden_copy.max(self.last_replacing_copy)
             || record.get_backing_copy().is_some_and(is_abandoned)
             || (self.has_unassigned_copy && evidence.copies.is_empty())
     }

@@ -887,12 +887,11 @@ fn a_copy_in_a_mirror_of_an_abandoned_tier_is_outdated() {
     }
 }
 
-/// A known issue: 0.5.0 has released files without waiting for the deletion of their replaced copies.
 #[test]
-#[should_panic(expected = "left: Rebuilt")]
 fn a_replaced_copy_beside_an_unreadable_newer_one_is_outdated() {
     let evidence = create_evidence(&create_summary(1, false), &[], true);
-    let tier_loss = TierLoss { has_unassigned_copy: true, ..TierLoss::default() };
+    let last_replacing_copy = ArchiveCopyId(u64::MAX);
+    let tier_loss = TierLoss { has_unassigned_copy: true, last_replacing_copy, ..TierLoss::default() };
     let restorer =
         Restorer(evidence, RestoredDisks { tier_loss, ..RestoredDisks::default() }, OnceLock::new());
     MemoryView::default().apply_command(&restorer, &[]).unwrap();

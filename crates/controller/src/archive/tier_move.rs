@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use futures::{StreamExt, stream};
-use stripefs_controller_state::record::tables::ARCHIVE_COPIES;
-use stripefs_layout::ArchiveCopyId;
-use stripefs_protocol::archive::{FindIncompleteCopies, TierConfiguration};
+use stripefs_controller_state::record::tables::{ARCHIVE_COPIES, FILES};
+use stripefs_layout::{ArchiveCopyId, FileId};
+use stripefs_protocol::archive::{FindIncompleteCopies, ProbeTier, TierConfiguration};
 use stripefs_protocol::metadata::MetadataError;
 
 use crate::Controller;
@@ -81,6 +81,37 @@ impl Controller {
                 new.location, missing[0]
             ))
         })?;
-        Ok(missing.into_iter().find(|copy| !missing_in_both.contains(copy)))
+        let omitted = missing.into_iter().find(|copy| !missing_in_both.contains(copy));
+        if let (None, Some((copy, file))) = (omitted, self.find_backing_copy(&missing_in_both)?) {
+            // A file system that is not mounted looks like a location whose objects were moved.
+            let probe = ProbeTier { tier: old.clone(), writes_marker: false };
+            self.probe_server(server, &old.location, probe).await.map_err(|error| {
+                MetadataError::InvalidRequest(format!(
+                    "{} lacks copy {copy}, which released file {file} needs, and {error}; mount that location and repeat \
+                     this command, or if the copy is lost, copy {}/marker back to it",
+                    new.location, old.archive
+                ))
+            })?;
+        }
+        Ok(omitted)
+    }
+
+    /// Returns one of `copies` that has the only instance of some of its file's bytes.
+    fn find_backing_copy(
+        &self,
+        copies: &[ArchiveCopyId],
+    ) -> Result<Option<(ArchiveCopyId, FileId)>, MetadataError> {
+        self.read_state(|view, _| {
+            for &copy in copies {
+                if let Some(file) = ARCHIVE_COPIES.get_row(view, &copy)?
+                    && FILES
+                        .get_row(view, &file)?
+                        .is_some_and(|record| record.get_backing_copy() == Some(copy))
+                {
+                    return Ok(Some((copy, file)));
+                }
+            }
+            Ok(None)
+        })
     }
 }

@@ -97,12 +97,12 @@ async fn describe_copy(
     )))
 }
 
-/// Returns whether a copy that may be a file's newest has no known file. Such a copy is never deleted.
+/// Returns the last copy that may be a file's newest, and has no known file. Such a copy is never deleted.
 fn store_copies(
     transaction: &mut dyn Transaction,
     copies: Vec<(Option<FileId>, FoundCopy)>,
-) -> Result<bool, StoreError> {
-    let (last_copy, mut has_unassigned_copy) = (ArchiveCounters::load(transaction)?.last_copy, false);
+) -> Result<Option<ArchiveCopyId>, StoreError> {
+    let (last_copy, mut unassigned_copy) = (ArchiveCounters::load(transaction)?.last_copy, None);
     for (file, copy) in copies {
         let known_file = ARCHIVE_COPIES.get_row(transaction, &copy.id)?;
         match file {
@@ -111,12 +111,13 @@ fn store_copies(
             Some(file) => EvidenceRow::Copy(Box::new(copy)).put_row(transaction, file),
             None => {
                 // Otherwise an earlier restore has listed its possible files.
-                has_unassigned_copy |= known_file != Some(FileId::default());
+                unassigned_copy =
+                    unassigned_copy.max((known_file != Some(FileId::default())).then_some(copy.id));
                 ARCHIVE_COPIES.put_row(transaction, &copy.id, &FileId::default());
             }
         }
     }
-    Ok(has_unassigned_copy)
+    Ok(unassigned_copy)
 }
 
 impl<S: StagedState> Restore<S> {
@@ -157,26 +158,38 @@ impl<S: StagedState> Restore<S> {
     ) -> Result<Self, ListingError> {
         archive.check_marker().await?;
         self.load_abandoned_copies(archive, backup_revision, &report_warning).await?;
+        // A release waits for the deletion of the file's previous copy. But 0.5.0 did not, and a mirror can bring that copy
+        // back. A later backup knows that it is replaced.
+        let may_have_replaced_copies = self.get_tier()?.map(|tier| tier.revision) != backup_revision
+            || !stripefs_controller_state::get_cluster_version(&*self.state.get_view())?.is_current();
         for group in archive.list_groups().await? {
             let view = self.state.get_view();
             let reads = stream::iter(archive.list_copies(group).await?)
                 .map(|id| describe_copy(&*view, archive, id, &report_warning));
             let copies: Vec<_> = reads.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
-            self =
-                runtime.run_blocking(move || self.add_copies(copies.into_iter().flatten().collect())).await?;
+            let copies = copies.into_iter().flatten().collect();
+            self = runtime.run_blocking(move || self.add_copies(copies, may_have_replaced_copies)).await?;
         }
         Ok(self)
     }
 
-    fn add_copies(mut self, copies: Vec<(Option<FileId>, FoundCopy)>) -> Result<Self, StoreError> {
+    fn add_copies(
+        mut self,
+        copies: Vec<(Option<FileId>, FoundCopy)>,
+        may_have_replaced_copies: bool,
+    ) -> Result<Self, StoreError> {
         let highest_ids = self.highest_ids.get_mut();
         for (file, copy) in &copies {
             highest_ids.copy = highest_ids.copy.max(copy.id);
             highest_ids.file = highest_ids.file.max(file.unwrap_or_default());
             self.has_unread_copies |= file.is_none() || copy.has_unreadable_update;
         }
-        self.tier_loss.has_unassigned_copy |=
-            self.state.update_rows(|transaction| store_copies(transaction, copies))?;
+        if let Some(copy) = self.state.update_rows(|transaction| store_copies(transaction, copies))? {
+            self.tier_loss.has_unassigned_copy = true;
+            if may_have_replaced_copies {
+                self.tier_loss.last_replacing_copy = self.tier_loss.last_replacing_copy.max(copy);
+            }
+        }
         Ok(self)
     }
 }

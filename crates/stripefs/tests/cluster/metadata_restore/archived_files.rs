@@ -371,6 +371,31 @@ fn a_released_copy_that_has_lost_its_manifest_is_no_unfinished_upload() {
 }
 
 #[test]
+fn a_replaced_copy_that_a_mirror_has_kept_is_not_taken_for_the_newest() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    let (tier, mirror) = (cluster.get_tier_directory(), cluster.get_directory().join("mirror"));
+    model.create_file(cluster, "file", "-c 1", MIB);
+    cluster.release_files("mnt/0/file");
+    cluster.run_command("metadata backup backups");
+    let replaced_copy = get_update_directory(cluster, "file").parent().unwrap().to_owned();
+    let saved_copy = cluster.get_directory().join("saved-copy");
+    copy_tree(&replaced_copy, &saved_copy);
+    model.write_range(cluster, "file", 1, MIB);
+    cluster.release_files("mnt/0/file");
+    cluster.wait_for_deletions();
+    let manifest = get_update_directory(cluster, "file").with_file_name("manifest");
+    copy_tree(&tier, &mirror);
+    cluster.run_command("tier configure mirror");
+    cluster.stop().unwrap();
+    // The leader was lost before its search for orphans had found that copy.
+    let get_mirrored_path = |path: &Path| mirror.join(path.strip_prefix(&tier).unwrap());
+    copy_tree(&saved_copy, &get_mirrored_path(&replaced_copy));
+    fs::write(get_mirrored_path(&manifest), "corrupt").unwrap();
+    let report = cluster.restore_metadata("backups --tier mirror", 0..2, 3);
+    assert_eq!(model.find_entry(&report, "file")["state"], "outdated");
+}
+
+#[test]
 fn a_named_tier_is_used_although_no_backup_or_disk_records_it() {
     let cluster = &TestCluster::create(&ClusterOptions { server_count: 2, ..ClusterOptions::default() });
     cluster.change_configurations(|configuration| configuration.metadata.default_tier = None);

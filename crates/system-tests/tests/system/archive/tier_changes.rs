@@ -82,6 +82,20 @@ async fn a_mirror_that_lacks_a_later_copy_is_refused() {
     assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_incomplete_mirror_is_refused_while_the_old_tier_is_not_mounted() {
+    let (fixture, new_tier) = Fixture::start_with_two_tiers().await;
+    fixture.copy_objects(&new_tier);
+    fixture.archive_and_release().await;
+    let mut objects = fixture.cluster.tier.with_objects(std::mem::take);
+    let error = fixture.configure_new_tier(false).await.unwrap_err();
+    assert!(error.to_string().contains("mount that location"), "{error}");
+    // The marker shows that the copy is lost in both locations.
+    objects.retain(|key, _| key.ends_with("/marker"));
+    fixture.cluster.tier.with_objects(|current| *current = objects);
+    fixture.configure_new_tier(false).await.unwrap();
+}
+
 /// The new location lacks the copy, and the old one is lost, between the verification and the commit.
 #[tokio::test(start_paused = true)]
 async fn a_release_verifies_its_copy_again_after_a_change_of_the_tier() {
