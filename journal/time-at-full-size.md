@@ -12,6 +12,8 @@ One machine shares 32 cores between all nodes, so it cannot answer these:
 2. Does the coded main job hold with 400 servers and 3,000 real mounts, and where does its time go?
 3. Does each single fault stay under 5 s on real links? This needs about 20 machines.
 4. After the first run of 2: do a bound on sweeps and a window of groups remove its stalls and raise its rate? Only 400 servers give a file 36 groups.
+5. What do surplus fragments and staged references each gain where the latency of real links and disks is the limit? This needs 64 servers, with about 80 writers as at full size.
+6. With those and the new leases, how far is the main job from its limit, and do 3,008 mounts still saturate the leader? This needs the full size, with 0.5.0 alternating on the same machines.
 
 [scaling.md](../docs/operator/scaling.md#400-servers) describes the machines. Each set of machines was new, and its hosts were shared with others.
 `machine.py timeline` of [`bench/machines`](../bench/machines/README.md) prints the figures below from one sample a second on every machine.

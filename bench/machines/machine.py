@@ -25,7 +25,6 @@ from machine_timeline import print_timeline
 
 MOUNT_START_TIMEOUT_S = 120
 NETWORK_TEST_PORT = 7402
-NETWORK_TEST_DURATION_S = 8
 
 
 def create_credentials(machine: Machine) -> None:
@@ -122,10 +121,13 @@ def measure_network(machine: Machine) -> None:
         "index": part,
         "receivers": arguments.receiver_count,
         "port": NETWORK_TEST_PORT,
-        "duration": NETWORK_TEST_DURATION_S,
+        "duration": arguments.network_duration,
     }
     flags = [f"--{name}={value}" for name, value in options.items()]
     command = build_node_command(machine, "client", "bench", "stripefs:/", *flags)
+    if machine.role == "client":
+        record = {"kind": "network", "host": machine.host, "time": time.time(), "duration_s": arguments.network_duration}
+        (machine.output_directory / f"{arguments.name}.jsonl").write_text(json.dumps(record) + "\n")
     print(run_command(*command, timeout_s=arguments.timeout), end="")
 
 
@@ -156,6 +158,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--transfer-size", default="1M")
     add("--baseline-round-count", type=int, default=3, help="checkpoints before the events")
     add("--min-event-duration", type=float, default=0, help="seconds of further checkpoints, as a window for faults")
+    add("--max-event-round-count", type=int, help="checkpoints from the start of the events; by default, until they end")
     add("--probe-interval", type=float, default=2, help="mean seconds between the small calls of a mount")
     add("--event-delay", type=float, default=0, help="seconds from the start of a checkpoint until the events start")
     add("--drain", nargs="+", default=[], help="an event: drain these servers")
@@ -164,6 +167,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--tier", help="an event: restore a file under its readers; the arguments of `stripefs tier configure`")
     add("--restored-mib", type=int, default=1024)
     add("--receiver-count", type=int, default=1, help="the first storage machines, which take part in `network`")
+    add("--network-duration", type=int, default=8, help="seconds of `network`; use those of a checkpoint")
     add("--timeout", type=float, default=480, help="seconds for each command and barrier of `load`")
     return parser.parse_args()
 

@@ -246,7 +246,8 @@ class Load:
         while True:
             self.write_checkpoint(round_index)
             marker = self.directory / f"last-round-{round_index}"
-            if self.is_coordinator and not any(event.is_alive() for event in events):
+            is_last = round_index + 1 - self.arguments.baseline_round_count == self.arguments.max_event_round_count
+            if self.is_coordinator and (is_last or not any(event.is_alive() for event in events)):
                 marker.mkdir()
             self.wait_for_machines(f"round-{round_index}")
             if marker.exists():

@@ -12,6 +12,8 @@ from machine_report import Record, read_records
 CPU_COLUMNS = ("stripefs_s", "load_s", "kernel_s", "other_s", "steal_s", "io_wait_s", "idle_s")
 RATE_COLUMNS = ("disk_busy_s", "received_mib", "sent_mib", "retransmit_count")
 LISTED_MACHINE_COUNT = 3
+# A client that sends more in one sample is sending blocks.
+MIN_BUSY_MIB = 10
 
 Sample = dict[str, float]
 
@@ -81,6 +83,26 @@ def print_phase(phase: str, parts: list[Record], samples: dict[str, dict[str, li
                 print_usage(f"  {host}, among the busiest", [usages[host]])
 
 
+def print_network_rates(records: list[Record], clients: dict[str, list[Sample]]) -> None:
+    """Prints what the clients sent in the first phase of `network`, which begins once all machines have met."""
+    start_time = median(
+        next(
+            sample["time"]
+            for sample in clients[record["host"]]
+            if sample["time"] > record["time"] and sample["sent_mib"] > MIN_BUSY_MIB
+        )
+        for record in records
+    )
+    end_time = start_time + records[0]["duration_s"] - 1
+    usages = [usage for samples in clients.values() if (usage := compute_usage(samples, start_time, end_time))]
+    rates = [usage["sent_mib"] for usage in usages]
+    print(
+        f"plain TCP: {sum(rates):.0f} MiB/s; half of the clients sent at least {get_quantile(rates, 0.5):.0f},",
+        f"90% {get_quantile(rates, 0.1):.0f}, and all {min(rates):.0f}",
+    )
+    print_usage(f"{len(usages)} client machines", usages)
+
+
 def print_timeline(output_directory: Path, name: str) -> None:
     records, samples = read_records(output_directory, name), read_samples(output_directory)
     rounds = defaultdict(list)
@@ -89,5 +111,7 @@ def print_timeline(output_directory: Path, name: str) -> None:
     for _, parts in sorted(rounds.items()):
         for phase in ("write", "read"):
             print_phase(phase, parts, samples)
+    if records["network"]:
+        print_network_rates(records["network"], samples["client"])
     if records["drained"]:
         print("drained servers:", format_finish_times(record["duration_s"] for record in records["drained"]))
