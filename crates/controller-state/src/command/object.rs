@@ -12,7 +12,7 @@ use crate::record::{
     AccessMode, FileRecord, FileUpdate, ObjectHealth, ObjectRecord, Replica, Role, TargetMembership, WriteSet,
 };
 
-/// Further damage in an object is found again once these ranges are repaired.
+/// The controller widens one of these ranges to cover further damage.
 pub const MAX_DAMAGED_RANGE_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -25,20 +25,33 @@ pub struct DamageState {
     is_final_probe_requested: bool,
 }
 
+/// Adds `range` to `ranges`. A full list widens its highest range, so that no damage is forgotten.
+fn cover_range(ranges: &mut Vec<Range<u64>>, range: &Range<u64>) {
+    if ranges.contains(range) {
+        return;
+    } else if ranges.len() < MAX_DAMAGED_RANGE_COUNT {
+        return ranges.push(range.clone());
+    }
+    let is_covered = ranges.iter().any(|other| other.start <= range.start && range.end <= other.end);
+    if !is_covered && let Some(highest) = ranges.iter_mut().max_by_key(|other| other.end) {
+        *highest = highest.start.min(range.start)..highest.end.max(range.end);
+    }
+}
+
 impl DamageState {
     pub fn add_range(&mut self, range: Range<u64>) {
-        if !range.is_empty()
-            && self.reported_ranges.len() < MAX_DAMAGED_RANGE_COUNT
-            && !self.reported_ranges.contains(&range)
-        {
-            self.reported_ranges.push(range);
+        if !range.is_empty() {
+            self.intact_ranges.retain(|intact| *intact != range);
+            cover_range(&mut self.reported_ranges, &range);
         }
     }
 
-    pub fn record_probe(&mut self, range: Range<u64>, is_intact: bool) {
+    pub fn record_probe(&mut self, range: Range<u64>, intact_end: u64) {
         self.probe_count -= 1;
-        if is_intact {
+        if intact_end > range.start {
             self.reported_ranges.retain(|reported| *reported != range);
+            // The next probe need not read the intact part again.
+            self.add_range(intact_end..range.end);
             self.intact_ranges.push(range);
         }
     }
@@ -59,15 +72,19 @@ impl Reconciler {
         for object in &step.record.objects {
             let (damage, recorded) = (&mut self.get_tracker(object).damage, &object.damage.ranges);
             damage.intact_ranges.retain(|range| recorded.contains(range));
-            damage
-                .reported_ranges
-                .retain(|range| !recorded.contains(range) && recorded.len() < MAX_DAMAGED_RANGE_COUNT);
-            for range in &damage.intact_ranges {
+            let mut ranges = recorded.clone();
+            ranges.retain(|range| !damage.intact_ranges.contains(range));
+            damage.reported_ranges.iter().for_each(|range| cover_range(&mut ranges, range));
+            // A running probe may have passed a reported range, and then clears the one that covers it.
+            if ranges == *recorded && damage.probe_count == 0 {
+                damage.reported_ranges.clear();
+            }
+            for range in recorded.iter().filter(|range| !ranges.contains(range)) {
                 step.change_object(object, ObjectChange::ClearDamage(range.clone()));
             }
-            for range in &damage.reported_ranges {
+            for range in ranges.into_iter().filter(|range| !recorded.contains(range)) {
                 tracing::error!(file = %step.file, object = %object.id, ?range, "bytes have no intact copy");
-                step.change_object(object, ObjectChange::AddDamage(range.clone()));
+                step.change_object(object, ObjectChange::AddDamage(range));
             }
         }
     }
@@ -104,30 +121,30 @@ impl Reconciler {
                     epoch: object.get_epoch(),
                     capability,
                 };
-                let read = Read {
-                    is_leased: false,
-                    access,
-                    range: range.start..range.end.min(range.start.saturating_add(MAX_STRIPE_SIZE)),
-                };
                 let (object, groups) = (object.id, describe_groups(step.cluster, step.record));
                 step.start_call(move |controller| {
-                    let reply = controller.call_storage(primary.address, Lane::Background, read);
+                    let controller = controller.clone();
                     let shards = ShardClient::new(controller.runtime.clone(), controller.transport.clone());
                     async move {
-                        let access = ShardAccess {
-                            is_overwrite: false,
-                            object,
-                            groups: &groups,
-                            capability: None,
-                            priority: Some(CopyPriority::Repair),
-                        };
-                        let is_intact = match reply.await {
-                            Ok(response) => {
-                                shards.read_response(access, range.start, &response).await.is_ok()
+                        let mut intact_end = range.start;
+                        while intact_end < range.end {
+                            let part = intact_end..range.end.min(intact_end.saturating_add(MAX_STRIPE_SIZE));
+                            let read = Read { is_leased: false, access, range: part.clone() };
+                            let reply = controller.call_storage(primary.address, Lane::Background, read);
+                            let Ok(response) = reply.await else { break };
+                            let shard_access = ShardAccess {
+                                is_overwrite: false,
+                                object,
+                                groups: &groups,
+                                capability: None,
+                                priority: Some(CopyPriority::Repair),
+                            };
+                            if shards.read_response(shard_access, part.start, &response).await.is_err() {
+                                break;
                             }
-                            Err(_) => false,
-                        };
-                        Event::DamageProbe { object, range, is_intact }
+                            intact_end = if response.size <= part.end { range.end } else { part.end };
+                        }
+                        Event::DamageProbe { object, range, intact_end }
                     }
                 });
                 damage.probe_count += 1;

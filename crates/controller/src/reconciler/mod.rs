@@ -99,7 +99,8 @@ enum Event {
     DamageProbe {
         object: ObjectId,
         range: Range<u64>,
-        is_intact: bool,
+        /// The bytes of `range` before this offset are readable.
+        intact_end: u64,
     },
     Load(hot_file::Measurement),
     /// Work that is not admitted waits for the next scan.
@@ -332,9 +333,9 @@ impl Reconciler {
                     tracker.survivors.record_answer(query, has_history, now);
                 }
             }
-            Event::DamageProbe { object, range, is_intact } => {
+            Event::DamageProbe { object, range, intact_end } => {
                 if let Some(tracker) = self.objects.get_mut(&object) {
-                    tracker.damage.record_probe(range, is_intact);
+                    tracker.damage.record_probe(range, intact_end);
                 }
             }
             Event::Fill { object, epoch, result } => {

@@ -179,3 +179,32 @@ async fn a_repack_continues_after_a_lost_codeword() {
     }
     assert_eq!(lost_count, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_is_damaged_until_the_last_of_many_lost_ranges_is_overwritten() {
+    let setup = Setup::start(8).await;
+    let file = setup.create_file(0..6).await;
+    // The last units are further apart than one read of a probe reaches.
+    let mut offsets = Vec::from_iter((0..UNIT_COUNT * 4).map(|index| index * UNIT));
+    offsets.extend((0..30).map(|index| 2 * stripefs_layout::MAX_STRIPE_SIZE + index * UNIT));
+    for &offset in &offsets {
+        file.file.write_at(offset, create_data(1, UNIT)).await.unwrap();
+    }
+    setup.destroy_servers(&super::repair::choose_unpaired_servers(&setup, &file).await).await;
+    sleep_seconds(30).await;
+    let mut lost_offsets = Vec::new();
+    for offset in offsets {
+        lost_offsets.extend(file.file.read_at(offset, UNIT as usize).await.err().map(|_| offset));
+    }
+    let (last_offset, other_offsets) = lost_offsets.split_last().unwrap();
+    assert!(other_offsets.len() > 100, "lost_offsets = {lost_offsets:?}");
+    for &offset in other_offsets {
+        file.file.write_at(offset, create_data(2, UNIT)).await.unwrap();
+    }
+    for _ in 0..60 {
+        assert_eq!(setup.get_status().await.data.damaged_files, [file.file.get_id()]);
+        sleep_seconds(1).await;
+    }
+    file.file.write_at(*last_offset, create_data(2, UNIT)).await.unwrap();
+    wait_until("no file is damaged", async || setup.get_status().await.data.damaged_files.is_empty()).await;
+}
