@@ -46,10 +46,13 @@ pub(crate) async fn run_frees(target: Arc<Target>) {
             recent.entry(replica).or_default().insert(get_key(&codeword), codeword);
         }
         for (&replica, codewords) in &recent {
-            let is_any_shared = codewords.values().any(|codeword| codeword.reference.is_shared);
+            let shared: Vec<_> =
+                codewords.values().filter(|codeword| codeword.reference.is_shared).cloned().collect();
+            let has_shared_overwrites = !shared.is_empty()
+                && target.read_store(move |store| has_dead_part(store, replica, &shared)).await;
             target.run_action(replica, None, move |driver| {
                 let Ok(driver) = driver else { return };
-                if is_any_shared {
+                if has_shared_overwrites {
                     driver.overwrite_report_end = driver.conditions.now + OVERWRITE_REPORT_DURATION;
                 }
                 request_missing_groups(driver);
@@ -94,6 +97,16 @@ fn request_missing_groups(driver: &mut Driver) {
         let state = driver.replica.get_state();
         driver.target.node.problems.add_report(state.identity, state.activated_epoch, Problem::NotReady);
     }
+}
+
+/// A copy can import an extent that the replica has already, which the store also lists as overwritten.
+fn has_dead_part(store: &dyn Store, replica: ReplicaId, codewords: &[OverwrittenCodeword]) -> bool {
+    codewords.iter().any(|codeword| {
+        matches!(
+            has_live_bytes(store, replica, codeword.reference.codeword, codeword.range.clone()),
+            Ok(false)
+        )
+    })
 }
 
 /// Only one version refers to a codeword's part, and a replica that covers it holds all of its live bytes. So a part

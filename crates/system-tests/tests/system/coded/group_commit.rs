@@ -6,8 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use stripefs_protocol::coding::CodewordId;
+use stripefs_engine::{Change, Store};
+use stripefs_protocol::coding::{CodewordId, Content};
+use stripefs_protocol::history::Extent;
 use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
+use stripefs_replication::Record;
 use tokio::time::{Instant, timeout};
 
 use super::{CodedFile, count_requests, create_pattern};
@@ -178,4 +181,27 @@ async fn a_shared_codeword_is_freed_with_its_last_byte_and_overwrites_pause_the_
         sleep_seconds(1).await;
     }
     assert!(are_coded[0] && !are_coded[5], "{are_coded:?}");
+}
+
+/// A migration's copy does that with the extents that were also forwarded.
+#[tokio::test(start_paused = true)]
+async fn an_extent_that_is_imported_again_does_not_pause_the_batching() {
+    let test = CodedFile::start_with_groups().await;
+    test.write_records(1000).await;
+    let (offset, object, slice) = test.list_references().await.swap_remove(50);
+    let primary = test.get_grant().await.routes.iter().find(|route| route.object == object).unwrap().primary;
+    let disk = &test.cluster.disks[(1..).position(|host| get_address(host) == primary.address).unwrap()];
+    let run = disk.map_range(primary.replica, offset..offset + 1, 1).unwrap().0.remove(0);
+    let (range, data) = (offset..offset + slice.range.len() as u64, Some(Content::Reference(slice)));
+    let extents = vec![Extent { sequence: run.sequence, is_fill: false, range, data }];
+    let change = Change::Apply(Record::Import { extents, versions: Default::default() });
+    disk.submit_change(primary.replica, change, Box::new(Result::unwrap));
+    disk.flush_changes(usize::MAX);
+    let take_put_count =
+        count_requests(&test.link, |request| matches!(request, StorageRequest::PutFragment(_)));
+    for round in 1..8 {
+        join_all((0..RECORD_COUNT).map(|index| test.write_record(0, round * RECORD_COUNT + index))).await;
+        assert!(take_put_count() > 0, "round {round} was not batched");
+        sleep_seconds(1).await;
+    }
 }
