@@ -38,7 +38,7 @@ struct Codeword {
     needs_read: bool,
     surplus_shard: Option<ShardId>,
     /// As of a time before the other checks.
-    may_have_surplus: bool,
+    surplus_defect: Option<CodewordDefect>,
     defects: BTreeSet<CodewordDefect>,
 }
 
@@ -61,14 +61,14 @@ pub(crate) async fn verify_references(
             range,
             needs_read,
             surplus_shard,
-            may_have_surplus: surplus_shard.is_some(),
+            surplus_defect: None,
             reference: slice.reference.clone(),
             defects: BTreeSet::new(),
         });
     }
     // First, because a surplus is freed when the last regular fragment arrives.
     for (index, defect) in find_absent_fragments(node, &call, &codewords, true).await {
-        codewords[index].may_have_surplus = matches!(defect, CodewordDefect::UnreachableShard(_));
+        codewords[index].surplus_defect = Some(defect);
     }
     if call.depth != VerificationDepth::Existence {
         let max_count = if call.depth == VerificationDepth::SingleCodeword { 1 } else { usize::MAX };
@@ -79,7 +79,7 @@ pub(crate) async fn verify_references(
     for (index, defect) in find_absent_fragments(node, &call, &codewords, false).await {
         codewords[index].defects.insert(defect);
     }
-    codewords.retain(|codeword| !is_only_late(codeword));
+    codewords.iter_mut().for_each(Codeword::excuse_late_fragment);
     let slices = page.slices.iter().filter(|(offset, _)| next_offset.is_none_or(|end| *offset < end));
     let checked_bytes = slices.map(|(_, slice)| slice.get_length()).sum();
     let defects = target.read_store(move |store| list_live_defects(store, replica, codewords));
@@ -162,12 +162,19 @@ async fn find_absent_fragments(
     join_all(lookups).await.into_iter().flatten().collect()
 }
 
-/// A codeword whose surplus stands in for its one missing fragment has its full redundancy. That fragment is in flight, or
-/// the next sweep decodes it.
-fn is_only_late(codeword: &Codeword) -> bool {
-    codeword.may_have_surplus
-        && codeword.defects.len() == 1
-        && matches!(codeword.defects.first(), Some(CodewordDefect::MissingFragment(_)))
+impl Codeword {
+    /// A codeword whose surplus stands in for its one missing fragment has its full redundancy. That fragment is in flight, or
+    /// the next sweep decodes it.
+    fn excuse_late_fragment(&mut self) {
+        let lacks_one = self.defects.len() == 1
+            && matches!(self.defects.first(), Some(CodewordDefect::MissingFragment(_)));
+        if lacks_one
+            && self.surplus_shard.is_some()
+            && !matches!(self.surplus_defect, Some(CodewordDefect::MissingFragment(_)))
+        {
+            self.defects = self.surplus_defect.into_iter().collect();
+        }
+    }
 }
 
 /// Reads the first of `codewords`, and returns their count.
@@ -282,7 +289,7 @@ mod tests {
         let codeword = Codeword {
             needs_read: true,
             surplus_shard: None,
-            may_have_surplus: false,
+            surplus_defect: None,
             range: 0..100,
             reference,
             defects: [CodewordDefect::Undecodable].into(),

@@ -6,8 +6,10 @@ use stripefs_client::*;
 use stripefs_engine::Store;
 use stripefs_layout::ServerId;
 use stripefs_protocol::coding::{PutFragment, ReferenceSlice, ShardRoute};
+use stripefs_protocol::defect::{CodingDefect, INJECTED_DEFECT};
 use stripefs_protocol::metadata::{ServerState, SetServerState};
 use stripefs_protocol::storage::StorageRequest;
+use stripefs_protocol::verification::CodewordDefect;
 use tokio::time::Instant;
 
 use super::{CodedFile, FRAGMENT_LENGTH, create_pattern};
@@ -102,10 +104,32 @@ async fn a_codeword_without_its_late_fragment_survives_the_loss_of_any_other() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_late_fragment_is_no_finding_of_a_verification() {
+async fn a_verification_excuses_a_late_fragment_only_if_it_finds_the_surplus() {
+    for is_reachable in [true, false] {
+        let test = CodedFile::start_with_stragglers().await;
+        let shard = test.write_with_missing_fragment().await.1.reference.fragments[SURPLUS_INDEX].shard;
+        for link in test.cluster.server_links.iter().filter(|_| !is_reachable) {
+            link.set_interceptor(|request| match request {
+                Request::Storage(StorageRequest::LocateFragments(call))
+                    if call.keys.iter().any(|key| usize::from(key.index) == SURPLUS_INDEX) =>
+                {
+                    Fault::Refuse
+                }
+                _ => Fault::None,
+            });
+        }
+        let expected = (!is_reachable).then_some((0, CodewordDefect::UnreachableShard(shard)));
+        assert_eq!(test.verify_codewords().await, (UNIT, expected.into_iter().collect()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sync_that_ignores_the_late_fragment_loses_redundancy() {
     let test = CodedFile::start_with_stragglers().await;
-    test.write_with_missing_fragment().await;
-    assert_eq!(test.verify_codewords().await, (UNIT, [].into()));
+    let shard = test.write_with_missing_fragment().await.1.reference.fragments[SURPLUS_INDEX].shard;
+    INJECTED_DEFECT.set(Some(CodingDefect::DeleteNeededSurplus));
+    test.drain_shard(&test.get_shard(shard).await).await;
+    assert_eq!(test.list_stored_indexes().await, [1, 2, 3, 4]);
 }
 
 #[tokio::test(start_paused = true)]
