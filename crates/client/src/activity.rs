@@ -10,15 +10,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefs_layout::FileId;
+use stripefs_layout::{BootTime, FileId, SessionId};
 use stripefs_protocol::metadata::{
     Activity, ActivitySource, CallKind, JobOwner, REPORT_INTERVAL, ReportActivity, ReportSlowCalls,
+    SessionReports,
 };
 use stripefs_runtime::Runtime;
 
 use crate::context::Context;
 use crate::job::{JobState, JobTable};
-use crate::session::Session;
+use crate::session::is_report_due;
 
 /// Bounds the memory between two reports.
 const MAX_PENDING_COUNT: usize = 2048;
@@ -231,33 +232,52 @@ impl Meter {
     }
 }
 
-impl Context {
-    async fn report_slow_calls(&self, session: &Session) {
-        let calls = self.tracer.take_slowest_calls();
-        if calls.is_empty() {
-            return;
-        }
-        let report = ReportSlowCalls { session: session.id, calls };
-        if let Err(error) = self.metadata.call(report, Some(REPORT_INTERVAL / 2)).await {
-            tracing::debug!(%error, "cannot report the slow calls");
-        }
+/// Decides which of a session's polls carry reports. An idle client sends none.
+pub(crate) struct ActivityReporter {
+    start_time: BootTime,
+    was_idle: bool,
+}
+
+impl ActivityReporter {
+    pub(crate) fn new(now: BootTime) -> Self {
+        Self { start_time: now, was_idle: true }
     }
 
-    /// Runs until it is dropped. An idle client sends nothing.
-    pub(crate) async fn report_activity(&self, session: &Session) {
-        let (mut start_time, mut was_idle) = (self.runtime.get_boot_time(), true);
-        loop {
-            self.runtime.sleep(REPORT_INTERVAL).await;
-            self.report_slow_calls(session).await;
-            let (rows, now) = (self.meter.take_report_rows(), self.runtime.get_boot_time());
-            let duration = now - std::mem::replace(&mut start_time, now);
-            if std::mem::replace(&mut was_idle, rows.is_empty()) && rows.is_empty() {
-                continue;
-            }
-            let report = ReportActivity { session: session.id, duration, rows };
-            if let Err(error) = self.metadata.call(report, Some(REPORT_INTERVAL / 2)).await {
-                tracing::debug!(%error, "cannot report the activity");
-            }
+    /// The next call may follow only after `hold`.
+    pub(crate) fn take_due_reports(
+        &mut self,
+        context: &Context,
+        session: SessionId,
+        hold: Duration,
+    ) -> SessionReports {
+        let now = context.runtime.get_boot_time();
+        let duration = now - self.start_time;
+        if !is_report_due(REPORT_INTERVAL, duration, hold) {
+            return SessionReports::default();
+        }
+        self.start_time = now;
+        let (calls, rows) = (context.tracer.take_slowest_calls(), context.meter.take_report_rows());
+        let is_unchanged = std::mem::replace(&mut self.was_idle, rows.is_empty()) && rows.is_empty();
+        SessionReports {
+            activity: (!is_unchanged).then_some(ReportActivity { session, duration, rows }),
+            slow_calls: (!calls.is_empty()).then_some(ReportSlowCalls { session, calls }),
+            jobs: None,
+        }
+    }
+}
+
+impl Context {
+    /// Serves only a leader of the previous release.
+    pub(crate) async fn send_activity_reports(&self, reports: SessionReports) {
+        if let Some(report) = reports.slow_calls
+            && let Err(error) = self.metadata.call(report, Some(REPORT_INTERVAL / 2)).await
+        {
+            tracing::debug!(%error, "cannot report the slow calls");
+        }
+        if let Some(report) = reports.activity
+            && let Err(error) = self.metadata.call(report, Some(REPORT_INTERVAL / 2)).await
+        {
+            tracing::debug!(%error, "cannot report the activity");
         }
     }
 }

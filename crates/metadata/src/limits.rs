@@ -128,6 +128,45 @@ fn check_namespace_request(request: &NamespaceRequest) -> Result {
     }
 }
 
+fn check_slow_calls(report: &ReportSlowCalls) -> Result {
+    check_limit("call count", report.calls.len(), ReportSlowCalls::MAX_CALL_COUNT)?;
+    report.calls.iter().try_for_each(|call| {
+        check_limit("part count", call.parts.len(), SlowCall::MAX_PART_COUNT)?;
+        let mut names = call.parts.iter().flat_map(|part| &part.server).chain([&call.name]);
+        names.try_for_each(|name| check_limit("name length", name.len(), MAX_LABEL_LENGTH))
+    })
+}
+
+fn check_jobs(report: &ReportJobs) -> Result {
+    check_limit("row count", report.rows.len(), ReportJobs::MAX_ROW_COUNT)
+}
+
+fn check_activity(report: &ReportActivity) -> Result {
+    check_limit("row count", report.rows.len(), ReportActivity::MAX_ROW_COUNT)
+}
+
+fn check_renewal(request: &RenewSession) -> Result {
+    check_limit("update count", request.updates.len(), 2 * MAX_LAYOUT_LOCK_COUNT)
+}
+
+fn check_poll(PollSession { renewal, leases, reports, .. }: &PollSession) -> Result {
+    let SessionReports { activity, slow_calls, jobs } = reports;
+    let sessions = [
+        leases.as_ref().map(|part| part.session),
+        activity.as_ref().map(|part| part.session),
+        slow_calls.as_ref().map(|part| part.session),
+        jobs.as_ref().map(|part| part.session),
+    ];
+    if let Some(session) = sessions.into_iter().flatten().find(|session| *session != renewal.session) {
+        let reason = format!("a poll of session {} has a part for session {session}", renewal.session);
+        return Err(MetadataError::InvalidRequest(reason));
+    }
+    activity.iter().try_for_each(check_activity)?;
+    slow_calls.iter().try_for_each(check_slow_calls)?;
+    jobs.iter().try_for_each(check_jobs)?;
+    check_renewal(renewal)
+}
+
 pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
     use MetadataRequest::{
         Administration, Deadline, Layout, Lease, Namespace, Relay, Server, Session, Version,
@@ -143,23 +182,13 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
                 MAX_MOUNT_POINT_LENGTH,
             )
         }
-        Session(SessionRequest::ReportSlowCalls(request)) => {
-            check_limit("call count", request.calls.len(), ReportSlowCalls::MAX_CALL_COUNT)?;
-            request.calls.iter().try_for_each(|call| {
-                check_limit("part count", call.parts.len(), SlowCall::MAX_PART_COUNT)?;
-                let mut names = call.parts.iter().flat_map(|part| &part.server).chain([&call.name]);
-                names.try_for_each(|name| check_limit("name length", name.len(), MAX_LABEL_LENGTH))
-            })
-        }
-        Session(SessionRequest::ReportJobs(request)) => {
-            check_limit("row count", request.rows.len(), ReportJobs::MAX_ROW_COUNT)
-        }
+        Session(SessionRequest::ReportSlowCalls(request)) => check_slow_calls(request),
+        Session(SessionRequest::ReportJobs(request)) => check_jobs(request),
+        Session(SessionRequest::PollSession(request)) => check_poll(request),
         Administration(AdministrationRequest::SetJobLimits(request)) => {
             check_limit("weight", request.weight.unwrap_or(0).into(), JobShare::MAX_WEIGHT.into())
         }
-        Session(SessionRequest::ReportActivity(request)) => {
-            check_limit("row count", request.rows.len(), ReportActivity::MAX_ROW_COUNT)
-        }
+        Session(SessionRequest::ReportActivity(request)) => check_activity(request),
         Administration(
             AdministrationRequest::ListClients(ListClients { sessions })
             | AdministrationRequest::ListLocks(ListLocks { sessions, .. }),
@@ -171,9 +200,7 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
             check_limit("write_bytes", request.write_bytes as usize, MAX_ALLOWANCE_BYTES)?;
             check_limit("allowance_bytes", request.allowance_bytes.unwrap_or(0) as usize, MAX_ALLOWANCE_BYTES)
         }
-        Session(SessionRequest::RenewSession(request)) => {
-            check_limit("update count", request.updates.len(), 2 * MAX_LAYOUT_LOCK_COUNT)
-        }
+        Session(SessionRequest::RenewSession(request)) => check_renewal(request),
         Session(
             SessionRequest::SetFileLock(SetFileLock { lock, .. })
             | SessionRequest::TestFileLock(TestFileLock { lock, .. }),

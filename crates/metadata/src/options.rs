@@ -42,6 +42,7 @@ pub enum LeaseDefect {
     SkipGracePeriod,
     SkipEvictionWait,
     SkipPageRecallWait,
+    SkipPollConfirmation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

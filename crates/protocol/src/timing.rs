@@ -29,7 +29,9 @@ pub const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
 pub const SESSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after a renewal a change waits for a client that does not return its read leases.
 pub const LEASE_DURATION: Duration = Duration::from_millis(1500);
-/// The longest time for which the leader holds a renewal of read leases that has no recall to report.
+/// A client asks for the reply to its poll this long before its read leases expire.
+pub const LEASE_RENEWAL_MARGIN: Duration = Duration::from_millis(600);
+/// The longest time for which the leader holds a separate renewal of read leases that has no recall to report.
 pub const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(400);
 /// The interval at which clients and storage servers ask for the addresses of the metadata replicas.
 pub const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -42,7 +44,7 @@ pub const WORKER_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 pub const PAGE_LEASE_DURATION: Duration = Duration::from_millis(3500);
 /// A mount starts to invalidate this long before its page lease expires.
 pub const PAGE_LEASE_MARGIN: Duration = Duration::from_millis(750);
-/// Replaces `SESSION_POLL_INTERVAL` while a client uses page leases of the leader.
+/// Replaces `SESSION_POLL_INTERVAL` for a separate renewal of a client that uses page leases of the leader.
 pub const PAGE_LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval at which the subscriptions of a page lease are extended.
 pub const SUBSCRIPTION_INTERVAL: Duration = Duration::from_millis(400);
@@ -116,7 +118,11 @@ const _: () = {
     assert_fits(&[WRITE_ATTEMPT_LIFETIME], STALL_LIMIT);
     assert_fits(&[NO_SPACE_TIMEOUT], STALL_LIMIT);
 
-    // A holder renews in time. A lease counts from the request, so it must cover two polls.
+    // A holder renews in time. A lease counts from the end of the last poll, so it must cover one.
+    assert_fits(&[crate::metadata::LIMITED_REPORT_INTERVAL, LEASE_RENEWAL_MARGIN], LEASE_DURATION);
+    assert_fits(&[SESSION_POLL_INTERVAL, RENEWAL_SLACK, PAGE_LEASE_MARGIN], PAGE_LEASE_DURATION);
+    assert_fits(&[SESSION_POLL_INTERVAL, WORKER_SILENCE_TIMEOUT, PAGE_LEASE_MARGIN], PAGE_LEASE_DURATION);
+    // With separate renewals it counts from the request, so it must cover two.
     assert_fits(&[LEASE_POLL_INTERVAL, LEASE_POLL_INTERVAL], LEASE_DURATION);
     assert_fits(
         &[PAGE_LEASE_POLL_INTERVAL, PAGE_LEASE_POLL_INTERVAL, RENEWAL_SLACK, PAGE_LEASE_MARGIN],

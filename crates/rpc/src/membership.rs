@@ -7,7 +7,6 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use stripefs_protocol::metadata::ListMetadataAddresses;
-use stripefs_protocol::timing::MEMBERSHIP_POLL_INTERVAL;
 
 use crate::MetadataClient;
 
@@ -59,9 +58,10 @@ pub async fn follow_membership(
 ) {
     let mut recorded = client.get_addresses();
     recorded.sort();
+    let mut known_digest = None;
     while is_needed() {
-        let interval = tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL);
-        if let Ok(members) = client.call(ListMetadataAddresses, Some(MEMBERSHIP_POLL_INTERVAL)).await
+        let interval = client.wait_for_membership_query();
+        if let Some(members) = client.query_membership(ListMetadataAddresses, &mut known_digest).await
             && members != recorded
         {
             client.add_addresses(members.iter().copied());

@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 use stripefs_flow::Credit;
 use stripefs_protocol::Frame;
 use stripefs_protocol::metadata::{ListAppliedRevocations, ListRevokedNames};
-use stripefs_protocol::timing::{MEMBERSHIP_POLL_INTERVAL, UNREACHABLE_TIMEOUT};
+use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
 
 use crate::{Lane, MetadataClient, Peer, Responder, Service, TlsTransport, Transport};
 
@@ -52,9 +52,9 @@ pub async fn follow_revoked_servers(
     transport: Arc<TlsTransport>,
     is_needed: impl Fn() -> bool,
 ) {
-    let mut has_majority = false;
+    let (mut has_majority, mut known_digest) = (false, None);
     loop {
-        tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
+        client.wait_for_membership_query().await;
         if !is_needed() {
             return;
         }
@@ -62,8 +62,9 @@ pub async fn follow_revoked_servers(
         if !has_majority {
             has_majority =
                 fetch_revoked_names(transport.clone(), client.get_addresses().into_iter().collect()).await;
+            known_digest = None;
         }
-        if let Ok(names) = client.call(ListRevokedNames, Some(MEMBERSHIP_POLL_INTERVAL)).await {
+        if let Some(names) = client.query_membership(ListRevokedNames, &mut known_digest).await {
             transport.set_revoked_names(&names);
         }
     }

@@ -27,6 +27,10 @@ pub trait Environment: Send + Sync + 'static {
         Duration::ZERO
     }
     fn get_random(&self) -> u64;
+    /// Like [`Self::get_random`], for the length of a delay.
+    fn get_random_for_jitter(&self) -> u64 {
+        self.get_random()
+    }
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs `task` on a thread that may block on a disk.
@@ -69,7 +73,7 @@ impl Runtime {
 
     /// Returns between half of `delay` and one and a half times it, so that nodes that react to one event drift apart.
     pub fn add_jitter(&self, delay: Duration) -> Duration {
-        delay.mul_f64(0.5 + self.get_random() as f64 / u64::MAX as f64)
+        delay.mul_f64(0.5 + self.0.get_random_for_jitter() as f64 / u64::MAX as f64)
     }
 
     pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -17,7 +17,14 @@ pub struct VirtualEnvironment {
     frozen_boot_time: OnceLock<BootTime>,
     wall_offset_seconds: AtomicU64,
     random_state: AtomicU64,
+    /// Separate, so that a timer with jitter does not change the placements of every test.
+    jitter_state: AtomicU64,
     blocking_delay_milliseconds: AtomicU64,
+}
+
+fn generate_random(state: &AtomicU64) -> u64 {
+    let value = state.fetch_add(1, Relaxed).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    value ^ (value >> 29)
 }
 
 impl VirtualEnvironment {
@@ -28,6 +35,7 @@ impl VirtualEnvironment {
             frozen_boot_time: OnceLock::new(),
             wall_offset_seconds: 0.into(),
             random_state: 1.into(),
+            jitter_state: 1.into(),
             blocking_delay_milliseconds: 0.into(),
         })
     }
@@ -65,8 +73,11 @@ impl Environment for VirtualEnvironment {
     }
 
     fn get_random(&self) -> u64 {
-        let value = self.random_state.fetch_add(1, Relaxed).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        value ^ (value >> 29)
+        generate_random(&self.random_state)
+    }
+
+    fn get_random_for_jitter(&self) -> u64 {
+        generate_random(&self.jitter_state)
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -230,6 +230,7 @@ impl Cluster {
         let lease_defect = match self.defect {
             Some(Defect::SkipLeaseRecallWait) => Some(LeaseDefect::SkipRecallWait),
             Some(Defect::SkipLeaseGracePeriod) => Some(LeaseDefect::SkipGracePeriod),
+            Some(Defect::SkipPollConfirmation) => Some(LeaseDefect::SkipPollConfirmation),
             Some(Defect::SkipLeaderPageRecallWait) => Some(LeaseDefect::SkipPageRecallWait),
             Some(Defect::SkipEvictionWait) => Some(LeaseDefect::SkipEvictionWait),
             _ => None,

@@ -13,6 +13,8 @@ pub enum Defect {
     SkipSwapEpochCheck,
     SkipLeaseRecallWait,
     SkipLeaseGracePeriod,
+    /// The leader extends the leases of a poll without a quorum.
+    SkipPollConfirmation,
     SkipEvictionWait,
     SkipMetadataCheck,
     SkipCloneCheck,

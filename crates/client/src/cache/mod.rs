@@ -25,13 +25,13 @@ use own_writes::{Mutations, OwnWrites};
 use parking_lot::{Mutex, MutexGuard};
 use references::ReferenceCache;
 use rustc_hash::FxHashMap;
-use stripefs_layout::{BootTime, FileId};
+use stripefs_layout::{BootTime, FileId, SessionId};
 use stripefs_protocol::metadata::{Attributes, DirectoryPage, LeaseHolder, MAX_NAME_LENGTH, Name, User};
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::Notify;
 
 #[derive(Default)]
 pub(crate) struct Cache {
-    enablement: SetOnce<()>,
+    is_enabled: AtomicBool,
     is_opening_session: AtomicBool,
     /// Ends the pause of the renewals.
     expired_use: Notify,
@@ -52,6 +52,8 @@ pub(crate) struct CacheState {
     /// Later, the entries are kept but not used, until a renewal says which of them were recalled.
     expiry: BootTime,
     last_use_time: BootTime,
+    /// Its first renewal counts as a use.
+    renewing_session: Option<SessionId>,
     /// The leader bounds their number.
     files: FxHashMap<FileId, CachedFile>,
     last_lease_number: u64,
@@ -119,11 +121,12 @@ struct CachedDirectory {
 
 impl Cache {
     pub(crate) fn enable(&self) {
-        _ = self.enablement.set(());
+        self.is_enabled.store(true, Ordering::SeqCst);
+        self.expired_use.notify_one();
     }
 
     pub(crate) fn is_enabled(&self) -> bool {
-        self.enablement.initialized()
+        self.is_enabled.load(Ordering::SeqCst)
     }
 
     pub(crate) fn lock_state(&self) -> MutexGuard<'_, CacheState> {
@@ -173,6 +176,7 @@ impl CacheState {
         *self = Self {
             leader_term: self.leader_term,
             last_use_time: self.last_use_time,
+            renewing_session: self.renewing_session,
             last_lease_number: self.last_lease_number,
             change_count: self.change_count,
             mutations: std::mem::take(&mut self.mutations),

@@ -35,6 +35,7 @@ pub(crate) struct JobTable {
     has_shares: AtomicBool,
     /// An idle job has made a call, and must learn its limits.
     job_activated: Arc<Notify>,
+    report_time: Mutex<BootTime>,
 }
 
 impl JobTable {

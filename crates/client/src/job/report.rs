@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use stripefs_layout::BootTime;
-use stripefs_protocol::metadata::{GetJob, JobReport, LIMITED_REPORT_INTERVAL, REPORT_INTERVAL, ReportJobs};
+use stripefs_layout::{BootTime, SessionId};
+use stripefs_protocol::metadata::{
+    GetJob, JobAllotment, JobReport, JobUsage, LIMITED_REPORT_INTERVAL, REPORT_INTERVAL, ReportJobs,
+};
 
-use super::JobTable;
+use super::{JobState, JobTable};
 use crate::context::Context;
-use crate::session::Session;
+use crate::session::{Session, is_report_due};
 use crate::{Client, Result};
 
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -33,51 +35,86 @@ impl JobTable {
     }
 }
 
+/// The rows of one report, which are for the leader of `term` or a later one.
+pub(crate) struct JobRows {
+    term: u64,
+    rows: Vec<(Arc<JobState>, JobUsage)>,
+}
+
+impl JobRows {
+    pub(crate) fn build_report(&self, session: SessionId) -> ReportJobs {
+        ReportJobs { session, rows: self.rows.iter().map(|(_, row)| row.clone()).collect() }
+    }
+}
+
 impl Context {
-    /// Returns whether an active job has a rate limit.
-    async fn send_job_reports(&self, session: &Session) -> bool {
+    pub(crate) fn get_job_report_interval(&self) -> Duration {
+        let states = self.meter.jobs.states.lock();
+        let is_limited = states.values().any(|state| state.is_limited() && !state.is_idle());
+        if is_limited { LIMITED_REPORT_INTERVAL } else { REPORT_INTERVAL }
+    }
+
+    /// An idle client has none, except once for a new leader.
+    fn take_job_reports(&self) -> Vec<JobRows> {
         let (table, term) = (&self.meter.jobs, self.sessions.get_quota_revision().leader_term);
+        let now = self.runtime.get_boot_time();
+        *table.report_time.lock() = now;
+        table.remove_unused_entries(now);
         let states = Vec::from_iter(table.states.lock().values().cloned());
-        let rows = states
-            .iter()
-            .filter_map(|state| Some((state, state.take_usage(term, self.runtime.get_boot_time())?)));
-        for chunk in Vec::from_iter(rows).chunks(ReportJobs::MAX_ROW_COUNT) {
-            let report =
-                ReportJobs { session: session.id, rows: chunk.iter().map(|(_, row)| row.clone()).collect() };
-            match self.metadata.call(report, Some(REPORT_INTERVAL / 2)).await {
-                Ok(allotments) => chunk.iter().zip(allotments).for_each(|((state, _), allotment)| {
-                    state.apply_allotment(allotment, term, self.runtime.get_boot_time());
-                    table.has_shares.fetch_or(allotment.share.is_some(), Ordering::Relaxed);
-                }),
-                Err(error) => {
-                    tracing::debug!(%error, "cannot report the jobs");
-                    break;
-                }
+        let take_row = |state: Arc<JobState>| state.take_usage(term, now).map(|row| (state, row));
+        let rows = Vec::from_iter(states.into_iter().filter_map(take_row));
+        rows.chunks(ReportJobs::MAX_ROW_COUNT).map(|rows| JobRows { term, rows: rows.to_vec() }).collect()
+    }
+
+    /// Returns the report for a poll that the leader may hold for `hold`, and sends the rows that exceed it.
+    pub(crate) fn take_due_job_report(
+        self: &Arc<Self>,
+        session: SessionId,
+        hold: Duration,
+    ) -> Option<JobRows> {
+        let elapsed = self.runtime.get_boot_time() - *self.meter.jobs.report_time.lock();
+        if !is_report_due(self.get_job_report_interval(), elapsed, hold) {
+            return None;
+        }
+        let mut reports = self.take_job_reports();
+        let last = reports.pop();
+        if !reports.is_empty() {
+            let context = self.clone();
+            self.runtime.spawn(async move { context.send_job_reports(session, reports).await });
+        }
+        last
+    }
+
+    pub(crate) fn apply_allotments(&self, report: &JobRows, allotments: Vec<JobAllotment>) {
+        for ((state, _), allotment) in report.rows.iter().zip(allotments) {
+            state.apply_allotment(allotment, report.term, self.runtime.get_boot_time());
+            self.meter.jobs.has_shares.fetch_or(allotment.share.is_some(), Ordering::Relaxed);
+        }
+    }
+
+    pub(crate) async fn send_job_reports(&self, session: SessionId, reports: Vec<JobRows>) {
+        for report in reports {
+            match self.metadata.call(report.build_report(session), Some(REPORT_INTERVAL / 2)).await {
+                Ok(allotments) => self.apply_allotments(&report, allotments),
+                Err(error) => return tracing::debug!(%error, "cannot report the jobs"),
             }
         }
-        states.iter().any(|state| state.is_limited() && !state.is_idle())
     }
 
     /// Sends the statistics that would otherwise end with this client.
     pub(crate) async fn send_last_job_report(&self, session: &Session) {
         let has_job = self.meter.jobs.states.lock().keys().any(|owner| owner.job.is_some());
         if has_job {
-            self.send_job_reports(session).await;
+            self.send_job_reports(session.id, self.take_job_reports()).await;
         }
     }
 
-    /// An idle client sends nothing, except once to a new leader.
-    pub(crate) async fn report_jobs(&self, session: &Session) -> ! {
-        let table = &self.meter.jobs;
+    /// A job that was idle must learn its limits sooner than a poll returns.
+    pub(crate) async fn report_activated_jobs(&self, session: &Session) -> ! {
         loop {
+            self.meter.jobs.job_activated.notified().await;
             self.runtime.sleep(MIN_REPORT_INTERVAL).await;
-            let is_limited = self.send_job_reports(session).await;
-            table.remove_unused_entries(self.runtime.get_boot_time());
-            let interval = if is_limited { LIMITED_REPORT_INTERVAL } else { REPORT_INTERVAL };
-            _ = self
-                .runtime
-                .run_with_timeout(interval - MIN_REPORT_INTERVAL, table.job_activated.notified())
-                .await;
+            self.send_job_reports(session.id, self.take_job_reports()).await;
         }
     }
 }

@@ -3,6 +3,7 @@
 
 mod layout_locks;
 mod page_leases;
+mod poll;
 mod version;
 
 use std::sync::Arc;
@@ -12,17 +13,14 @@ use std::time::Duration;
 pub(crate) use layout_locks::{LayoutLockReference, LayoutLockTable, SharedFile};
 pub(crate) use page_leases::{GrantTicket, LeaderLease};
 use parking_lot::Mutex;
+pub(crate) use poll::is_report_due;
 use stripefs_flow::Rounds;
-use stripefs_layout::{BootTime, SessionId, Timestamp};
+use stripefs_layout::{BootTime, SessionId};
 use stripefs_protocol::Call;
-use stripefs_protocol::metadata::{
-    CloseSession, MetadataError, OpenSession, QuotaRevision, RenewSession, ReportClock,
-};
+use stripefs_protocol::metadata::{CloseSession, MetadataError, OpenSession, QuotaRevision};
 use stripefs_protocol::timing::{
-    CLOCK_TOLERANCE, SESSION_POLL_INTERVAL, SESSION_TIMEOUT, SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT,
-    shorten_by_rate_error,
+    SESSION_POLL_INTERVAL, SESSION_TIMEOUT, UNREACHABLE_TIMEOUT, shorten_by_rate_error,
 };
-use stripefs_rpc::Lane;
 use tokio::sync::Notify;
 
 use crate::context::Context;
@@ -53,9 +51,9 @@ impl Session {
         Self { id, lease_end: AtomicU64::new(lease_end.0), has_ended, has_asserted_locks }
     }
 
-    /// `send_time` is when the answered request was sent, because its reply may have been delayed.
-    fn extend_lease(&self, send_time: BootTime) {
-        self.lease_end.store((send_time + shorten_by_rate_error(SESSION_TIMEOUT)).0, Ordering::SeqCst);
+    /// `start_time` derives from when the answered request was sent, because its reply may have been delayed.
+    fn extend_lease(&self, start_time: BootTime) {
+        self.lease_end.store((start_time + shorten_by_rate_error(SESSION_TIMEOUT)).0, Ordering::SeqCst);
     }
 
     pub(crate) fn get_lease_end(&self) -> BootTime {
@@ -193,10 +191,8 @@ impl Context {
         Box::pin(async move {
             tokio::select! {
                 biased;
-                () = self.renew_until_end(&session) => {}
-                () = self.renew_leases(&session) => {}
-                () = self.report_activity(&session) => {}
-                never = self.report_jobs(&session) => never,
+                () = poll::Poller::new(&self, &session).run_until_end() => {}
+                never = self.report_activated_jobs(&session) => never,
                 never = self.report_version(&session) => never,
                 never = self.metadata.maintain_connections() => never,
             }
@@ -226,88 +222,5 @@ impl Context {
                 self.runtime.sleep(RENEWAL_DELAY).await;
             }
         })
-    }
-
-    /// A new leader may have restarted, so that only its clients know the time. It commits no change of a file
-    /// before the next renewal has acknowledged its term.
-    async fn synchronize_clock(
-        &self,
-        mut leader_time: Timestamp,
-        mut send_time: BootTime,
-        is_new_term: bool,
-    ) -> Result<()> {
-        let time = self.write_clock.get_time(&self.runtime);
-        if is_new_term && time - leader_time > CLOCK_TOLERANCE {
-            send_time = self.runtime.get_boot_time();
-            leader_time =
-                Box::pin(self.call_metadata_on_lane(Lane::Poll, ReportClock { time }, Some(SILENCE_TIMEOUT)))
-                    .await?;
-        }
-        self.write_clock.record_sample(leader_time, send_time, self.runtime.get_boot_time());
-        Ok(())
-    }
-
-    async fn renew_until_end(self: &Arc<Self>, session: &Session) {
-        let (mut acknowledged, mut sample_term) = (None, None);
-        while !session.has_ended() {
-            self.cache.release_retained_opens(self.runtime.get_boot_time());
-            // Only this task remains once the user has dropped every handle.
-            if Arc::strong_count(self) == 1 || self.check_open().is_err() {
-                if let Err(error) = self.close_session().await {
-                    tracing::debug!(%error, "cannot close the session, which will expire instead");
-                }
-                return;
-            }
-            let (is_complete, updates) =
-                self.sessions.layout_locks.lock().take_updates(acknowledged.is_none());
-            let call = RenewSession {
-                session: session.id,
-                acknowledged: acknowledged.filter(|_| !is_complete),
-                updates,
-                uses_page_leases: self.sessions.layout_locks.lock().uses_page_leases(),
-                successor: self.handover.get().map(|_| self.id),
-            };
-            let send_time = self.runtime.get_boot_time();
-            let result = self.call_metadata_on_lane(Lane::Poll, call, Some(SESSION_TIMEOUT / 3)).await;
-            if detect_expiry(session, &result) {
-                if self.check_open().is_ok() {
-                    tracing::warn!(session = %session.id, "the session has expired or was evicted, and its file locks are lost");
-                }
-                return;
-            }
-            match result {
-                Ok(renewal) => {
-                    session.extend_lease(send_time);
-                    self.record_session(session);
-                    // The acknowledgement tells a new leader that it need not wait for this client's leases.
-                    renewal.id.inspect(|id| self.cache.record_leader_term(id.leader_term));
-                    renewal.id.inspect(|id| self.sessions.version_link.record_leader_term(id.leader_term));
-                    acknowledged = renewal.id;
-                    session.has_asserted_locks.fetch_or(renewal.id.is_some(), Ordering::SeqCst);
-                    self.sessions.record_quota_revision(renewal.quota_revision);
-                    self.apply_page_renewal(&renewal, send_time);
-                    let revoked_files = self.sessions.layout_locks.lock().apply_renewal(&renewal);
-                    renewal.revocations.iter().for_each(|&(file, _)| self.cache.release_unused_open(file));
-                    for (file, generation) in revoked_files {
-                        file.upgrade().into_iter().for_each(|file| file.notify_revocation(generation));
-                    }
-                    if let Some((id, leader_time)) = renewal.id.zip(renewal.wall_time) {
-                        let is_new_term = sample_term.is_some_and(|term| term != id.leader_term);
-                        if self.synchronize_clock(leader_time, send_time, is_new_term).await.is_ok() {
-                            sample_term = Some(id.leader_term);
-                        }
-                    }
-                }
-                Err(error) => {
-                    tracing::debug!(%error, "cannot renew the session");
-                    // The updates may be lost, so the next renewal lists all locks.
-                    acknowledged = None;
-                }
-            }
-            _ = self
-                .runtime
-                .run_with_timeout(RENEWAL_DELAY, self.sessions.recall_acknowledged.notified())
-                .await;
-        }
     }
 }

@@ -2,14 +2,13 @@
 //! `PAGE_LEASE_DURATION` from each renewal of the session that does not recall them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stripefs_layout::{BootTime, FileId, Generation};
 use stripefs_page_lease::get_deadline;
 use stripefs_protocol::metadata::{LayoutGrant, Renewal};
 use stripefs_protocol::page_lease::SizeBound;
-use stripefs_protocol::timing::{
-    PAGE_LEASE_DURATION, PAGE_LEASE_POLL_INTERVAL, RENEWAL_SLACK, SESSION_POLL_INTERVAL,
-};
+use stripefs_protocol::timing::{PAGE_LEASE_DURATION, RENEWAL_SLACK};
 
 use super::layout_locks::LayoutLockTable;
 use crate::context::Context;
@@ -87,7 +86,8 @@ impl LayoutLockTable {
     fn renew_page_leases(
         &mut self,
         recalls: &[(FileId, Generation)],
-        send_time: BootTime,
+        lease_start: BootTime,
+        hold: Duration,
         now: BootTime,
     ) -> bool {
         let mut has_acknowledgement = false;
@@ -110,17 +110,16 @@ impl LayoutLockTable {
                 has_acknowledgement = true;
             }
         }
-        let hold_time =
-            if self.uses_page_leases() { PAGE_LEASE_POLL_INTERVAL } else { SESSION_POLL_INTERVAL };
-        self.page_leases.deadline = get_deadline(send_time, PAGE_LEASE_DURATION);
+        self.page_leases.deadline = get_deadline(lease_start, PAGE_LEASE_DURATION);
         // A renewal can return after the deadline that it grants.
-        self.page_leases.overdue_time = self.page_leases.deadline.min(now + hold_time + RENEWAL_SLACK);
+        self.page_leases.overdue_time = self.page_leases.deadline.min(now + hold + RENEWAL_SLACK);
         has_acknowledgement
     }
 }
 
 impl Context {
-    pub(super) fn apply_page_renewal(&self, renewal: &Renewal, send_time: BootTime) {
+    /// The leader may hold the next renewal for `hold`.
+    pub(super) fn apply_page_renewal(&self, renewal: &Renewal, lease_start: BootTime, hold: Duration) {
         // A leader that does not know the leases extends none.
         if renewal.id.is_none() {
             return;
@@ -134,7 +133,7 @@ impl Context {
                 table.entries.iter().filter(|(_, entry)| !entry.page_leases.references.is_empty());
             changed_files.extend(leased_files.map(|(file, _)| *file));
         }
-        if table.renew_page_leases(&renewal.page_recalls, send_time, now) {
+        if table.renew_page_leases(&renewal.page_recalls, lease_start, hold, now) {
             self.sessions.recall_acknowledged.notify_one();
         }
         let files: Vec<_> =

@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use super::Session;
 use crate::context::Context;
 
-/// Applies only until the finalization. Thousands of clients send these reports.
+/// Applies only after a failure. Thousands of clients send these reports.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -30,9 +30,17 @@ impl VersionLink {
 }
 
 impl Context {
-    /// Is the previous version until the first session's report is answered.
+    /// Is the previous version until the first session's poll or report is answered.
     pub(crate) fn get_cluster_version(&self) -> ClusterVersion {
         *self.sessions.version_link.cluster_version.lock()
+    }
+
+    pub(super) fn record_cluster_version(&self, version: ClusterVersion) {
+        let mut known = self.sessions.version_link.cluster_version.lock();
+        *known = version.max(*known);
+        if known.is_current() {
+            self.shards.permit_surplus_fragments();
+        }
     }
 
     pub(super) async fn report_version(&self, session: &Session) -> ! {
@@ -46,21 +54,22 @@ impl Context {
             };
             let reply = self.metadata.call(report, Some(UNREACHABLE_TIMEOUT)).await;
             if let Ok(committed) = reply {
-                let mut known = link.cluster_version.lock();
-                (*known, reported_term) = (committed.version.max(*known), committed.leader_term);
-                if known.is_current() {
-                    self.shards.permit_surplus_fragments();
-                }
+                self.record_cluster_version(committed.version);
+                reported_term = committed.leader_term;
             }
             let next_leader = async {
                 while *link.leader_term.lock() <= reported_term {
                     link.term_change.notified().await;
                 }
             };
-            if reply.is_ok() && self.get_cluster_version().is_current() {
+            // Only a leader that answers polls can finalize, and their replies have the version.
+            if reply.is_ok() {
                 next_leader.await;
             } else {
-                _ = self.runtime.run_with_timeout(REPORT_INTERVAL, next_leader).await;
+                _ = self
+                    .runtime
+                    .run_with_timeout(self.runtime.add_jitter(REPORT_INTERVAL), next_leader)
+                    .await;
             }
         }
     }

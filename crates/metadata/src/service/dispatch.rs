@@ -70,8 +70,11 @@ impl Leader {
         ) {
             self.controller.count_client_request();
         }
-        // Each client has two renewals pending at all times, and each would take the memory of the largest unboxed arm.
+        // Each client has a poll or two renewals pending at all times, and each would take the memory of the largest unboxed arm.
         match request {
+            MetadataRequest::Session(SessionRequest::PollSession(request)) => {
+                self.poll_session(request).await.map(encode_response::<PollSession>)
+            }
             MetadataRequest::Session(SessionRequest::RenewSession(request)) => {
                 self.renew_session(request).await.map(encode_response::<RenewSession>)
             }
@@ -269,10 +272,14 @@ impl Leader {
         Ok(match request {
             Request::CheckLeader(_) | Request::WaitForLeadership(_) => encode_response::<CheckLeader>(()),
             Request::ListMetadataAddresses(_) => {
-                let addresses = self.store.list_replicas().into_iter().map(|replica| replica.address);
-                encode_response::<ListMetadataAddresses>(
-                    std::collections::BTreeSet::from_iter(addresses).into_iter().collect(),
-                )
+                encode_response::<ListMetadataAddresses>(self.list_metadata_addresses())
+            }
+            Request::PollSession(request) => {
+                encode_response::<PollSession>(self.poll_session(request).await?)
+            }
+            Request::WakePoll(WakePoll { session }) => {
+                self.with_sessions(|table| table.wake_poll(session));
+                encode_response::<WakePoll>(())
             }
             Request::OpenSession(request) => {
                 encode_response::<OpenSession>(self.open_session(credential_name, request).await?)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -39,7 +40,7 @@ use crate::session::{JobTable, LockWaiters, ReportTable, SessionTable};
 use crate::state::tables::{OPEN_FILES, RETAINED_FILES, SESSIONS};
 use crate::state::{Change, Command, Reply, check_schema};
 
-const LAZY_CONFIRMATION_MILLISECONDS: u64 = 25;
+const LAZY_CONFIRMATION_INTERVAL: Duration = Duration::from_millis(25);
 /// What a client's change counts as, whatever its size.
 const PROPOSAL_COST: u64 = 1 << 20;
 /// Further changes of clients wait in a fair queue, so that they delay neither a failover nor a less busy client.
@@ -52,6 +53,9 @@ pub(super) struct Leader {
     pub term: u64,
     pub clock: ClusterClock,
     pub start_time: BootTime,
+    /// The [`BootTime`] at which the latest successful confirmation of the term began.
+    confirmation_time: AtomicU64,
+    pub membership_digest: AtomicU64,
     pub server_versions: ServerVersions,
     pub capability_key: CapabilityKey,
     pub controller: Arc<Controller>,
@@ -155,6 +159,12 @@ fn get_owner(view: &dyn View, file: FileId) -> Result<Option<(FileOwner, u16, Ti
     }))
 }
 
+/// Returns the last multiple of `interval` up to `time`.
+pub(super) fn round_down_time(time: BootTime, interval: Duration) -> BootTime {
+    let nanoseconds = (time - BootTime::default()).as_nanos();
+    BootTime::default() + Duration::from_nanos((nanoseconds - nanoseconds % interval.as_nanos()) as u64)
+}
+
 pub(crate) fn generate_key(runtime: &Runtime) -> CapabilityKey {
     let mut key = [0; 32];
     key.as_chunks_mut().0.fill_with(|| runtime.get_random().to_le_bytes());
@@ -235,6 +245,8 @@ impl Leader {
                 Window::with_fixed_size(MAX_CLIENT_PROPOSAL_COUNT * PROPOSAL_COST),
             ),
             start_time: runtime.get_boot_time(),
+            confirmation_time: AtomicU64::new(0),
+            membership_digest: AtomicU64::new(0),
             server_versions: ServerVersions::default(),
             transport: transport.clone(),
             runtime,
@@ -340,19 +352,26 @@ impl Leader {
     }
 
     pub async fn confirm_term(&self) -> Result<()> {
+        let start_time = self.runtime.get_boot_time();
         if self.store.confirm_leadership().await? != self.term {
             return Err(Failure::Refused(MetadataError::NotLeader { leader: None }));
         }
+        self.confirmation_time.fetch_max(start_time.0, Ordering::SeqCst);
         Ok(())
+    }
+
+    /// Returns a time at which no later leader had been elected.
+    pub fn get_confirmation_time(&self) -> BootTime {
+        BootTime(self.confirmation_time.load(Ordering::SeqCst))
     }
 
     /// Like `confirm_term`, for a request that is about to be held anyway. All that arrive within one interval
     /// share a round, which bounds the rounds that idle clients cause.
     pub async fn confirm_term_lazily(&self) -> Result<()> {
-        let elapsed = (self.runtime.get_boot_time() - BootTime::default()).as_millis();
-        let remaining =
-            LAZY_CONFIRMATION_MILLISECONDS - (elapsed % u128::from(LAZY_CONFIRMATION_MILLISECONDS)) as u64;
-        self.runtime.sleep(Duration::from_millis(remaining)).await;
+        let now = self.runtime.get_boot_time();
+        self.runtime
+            .sleep(round_down_time(now + LAZY_CONFIRMATION_INTERVAL, LAZY_CONFIRMATION_INTERVAL) - now)
+            .await;
         self.confirm_term().await
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join3, join4, join5, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use stripefs_protocol::metadata::MetadataError;
 
 use super::{Leader, RETRY_INTERVAL};
@@ -11,6 +12,8 @@ use crate::failure::Result;
 use crate::state::Change;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// The end of a session is a command of any size, and thousands expire together when a network fails.
+const MAX_ENDING_SESSION_COUNT: usize = 16;
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 /// A leader change delays the next sweep by at most this.
 const SWEEP_TIMER_STEP: Duration = Duration::from_secs(60);
@@ -19,7 +22,7 @@ impl Leader {
     /// Runs until it is dropped.
     pub async fn run_maintenance(&self, backup_schedule: Option<&BackupSchedule>) {
         join5(
-            join(self.expire_sessions(), self.trim_open_files()),
+            join3(self.expire_sessions(), self.trim_open_files(), self.maintain_membership_digest()),
             join4(
                 self.maintain_quotas(),
                 self.maintain_clock(),
@@ -65,7 +68,11 @@ impl Leader {
                 self.commit_change::<()>(Change::RecordSilences(silences.clone())).await?;
                 self.with_sessions(|table| table.end_silence_record(&silences));
             }
-            try_join_all(sessions.into_iter().map(|session| self.end_expired_session(session))).await
+            let end_session = |session| self.end_expired_session(session);
+            stream::iter(sessions)
+                .map(Ok)
+                .try_for_each_concurrent(MAX_ENDING_SESSION_COUNT, end_session)
+                .await
         };
         loop {
             self.runtime.sleep(TICK_INTERVAL).await;

@@ -26,6 +26,7 @@ mod pending_work;
 mod permits;
 mod point_reads;
 mod policies;
+mod polls;
 mod quota_usage;
 mod quotas;
 mod relay;

@@ -27,11 +27,16 @@ fn get_actors(request: &MetadataRequest) -> (Option<SessionId>, Option<LeaseHold
             | SessionRequest::AcquirePageLease(AcquirePageLease { session, .. })
             | SessionRequest::RequestAllowance(RequestAllowance { session, .. })
             | SessionRequest::CloseSession(CloseSession { session })
+            | SessionRequest::WakePoll(WakePoll { session })
             | SessionRequest::ReportActivity(ReportActivity { session, .. })
             | SessionRequest::ReportJobs(ReportJobs { session, .. })
             | SessionRequest::ReportSlowCalls(ReportSlowCalls { session, .. })
             | SessionRequest::SetFileLock(SetFileLock { lock: FileLock { session, .. }, .. }),
         ) => (Some(*session), None),
+        // The limits demand that all of its parts name one session.
+        Session(SessionRequest::PollSession(poll)) => {
+            (Some(poll.renewal.session), poll.leases.as_ref().and_then(|leases| leases.holder))
+        }
         Lease(LeaseRequest::RenewLeases(request)) => (Some(request.session), request.holder),
         Lease(LeaseRequest::LeaseFiles(request)) => (None, Some(request.holder)),
         Lease(LeaseRequest::ChangeLeasedFiles(ChangeLeasedFiles { holder, change, .. })) => match change {

@@ -62,44 +62,54 @@ impl Leader {
         Ok(session)
     }
 
+    /// Serves the clients of the previous release.
     pub async fn renew_session(&self, request: RenewSession) -> Result<Renewal> {
+        // The client times its lease from the send, so any later leader starts its timer after that.
+        if request.acknowledged.is_some() && request.updates.is_empty() {
+            self.confirm_term_lazily().await?;
+        } else {
+            self.confirm_term().await?;
+        }
+        if !self.accept_renewal(&request).await? {
+            return Ok(Renewal::default());
+        }
+        if let Some(notification) = self.with_sessions(|table| table.wait_for_notification(request.session)) {
+            let interval = self.with_sessions(|table| table.get_poll_interval(&request));
+            self.runtime.run_with_timeout(interval, notification).await.unwrap_or_default();
+        }
+        Ok(self.complete_renewal(self.with_sessions(|table| table.answer_renewal(request.session))?))
+    }
+
+    /// Returns false if the client must reassert its locks. Any answer needs a confirmation of the term.
+    pub async fn accept_renewal(&self, request: &RenewSession) -> Result<bool> {
         let new_files = loop {
-            // The client times its lease from the send, so any later leader starts its timer after that.
-            if request.acknowledged.is_some() && request.updates.is_empty() {
-                self.confirm_term_lazily().await?;
-            } else {
-                self.confirm_term().await?;
-            }
             let now = self.runtime.get_boot_time();
             let renewal = self.with_sessions(|table| {
                 table
                     .end_silence(request.session, now)?
-                    .then(|| table.begin_renewal(&request, now))
+                    .then(|| table.begin_renewal(request, now))
                     .transpose()
             });
-            match renewal? {
-                Some(new_files) => break new_files,
-                None => self.runtime.sleep(SILENCE_POLL_INTERVAL).await,
+            if let Some(new_files) = renewal? {
+                break new_files;
             }
+            self.runtime.sleep(SILENCE_POLL_INTERVAL).await;
+            self.confirm_term().await?;
         };
-        let Some(mut new_files) = new_files else {
-            return Ok(Renewal::default());
-        };
+        let Some(mut new_files) = new_files else { return Ok(false) };
         new_files.extend(self.with_sessions(|table| table.list_unverified_page_leases(request.session)));
         if !new_files.is_empty() {
             self.revoke_outdated_locks(request.session, new_files).await?;
         }
-        if let Some(notification) = self.with_sessions(|table| table.wait_for_notification(request.session)) {
-            let interval = self
-                .with_sessions(|table| table.get_poll_interval(request.session, request.uses_page_leases));
-            self.runtime.run_with_timeout(interval, notification).await.unwrap_or_default();
-        }
-        let renewal = self.with_sessions(|table| table.answer_renewal(request.session))?;
-        Ok(Renewal {
+        Ok(true)
+    }
+
+    pub fn complete_renewal(&self, renewal: Renewal) -> Renewal {
+        Renewal {
             quota_revision: self.quotas.get_revision(),
             wall_time: Some(self.clock.get_time()),
             ..renewal
-        })
+        }
     }
 
     /// Sends the revocations and page recalls that reasserted locks missed while this leader did not know them.

@@ -1,13 +1,16 @@
 //! Sessions, layout locks and file locks.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{ClientId, FileId, Generation, SessionId};
+use stripefs_layout::{ClientId, ClusterVersion, FileId, Generation, SessionId};
 
 use super::{
     ClientDescription, FileLock, GetJob, LayoutLock, MetadataError, MetadataRequest, ReportActivity,
     ReportJobs, ReportSlowCalls, RequestAllowance, RequestId,
 };
 use crate::define_requests;
+use crate::timing::{PAGE_LEASE_POLL_INTERVAL, SESSION_POLL_INTERVAL};
 
 define_requests! {
     SessionRequest within MetadataRequest::Session, MetadataError {
@@ -27,6 +30,8 @@ define_requests! {
         ReportSlowCalls => (),
         ReportJobs => Vec<super::JobAllotment>,
         GetJob => super::JobReport,
+        PollSession => PollReply,
+        WakePoll => (),
     }
 }
 
@@ -69,10 +74,17 @@ pub struct RenewSession {
     /// The last renewal that the client received. `None` means that `updates` lists all of its locks.
     pub acknowledged: Option<RenewalId>,
     pub updates: Vec<LayoutLockUpdate>,
-    /// Shortens the wait to `PAGE_LEASE_POLL_INTERVAL`.
+    /// Shortens the wait to `PAGE_LEASE_POLL_INTERVAL`, except within a [`PollSession`].
     pub uses_page_leases: bool,
     /// The session's client, if that can be a successor of the one that has opened it.
     pub successor: Option<ClientId>,
+}
+
+impl RenewSession {
+    /// Returns the longest time for which the leader holds this as a request of its own.
+    pub fn get_max_hold(&self) -> Duration {
+        if self.uses_page_leases { PAGE_LEASE_POLL_INTERVAL } else { SESSION_POLL_INTERVAL }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +108,45 @@ pub struct Renewal {
     pub wall_time: Option<stripefs_layout::Timestamp>,
 }
 
+/// Combines a client's periodic requests. The leader holds it until it has a recall or a revocation for the client.
+/// The previous release answers it with `InvalidRequest`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PollSession {
+    pub renewal: RenewSession,
+    pub leases: Option<super::RenewLeases>,
+    pub reports: SessionReports,
+    /// The leader limits it to `SESSION_POLL_INTERVAL`, and may reply up to 0.1 s sooner.
+    pub max_hold: Duration,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SessionReports {
+    pub activity: Option<ReportActivity>,
+    pub slow_calls: Option<ReportSlowCalls>,
+    pub jobs: Option<ReportJobs>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PollReply {
+    pub renewal: Renewal,
+    pub leases: Option<super::LeaseRenewal>,
+    /// One for each row of [`SessionReports::jobs`].
+    pub allotments: Vec<super::JobAllotment>,
+    /// The session and all leases count from this long after the request's arrival.
+    pub lease_offset: Duration,
+    /// The leader had no reason for an early reply.
+    pub has_timed_out: bool,
+    pub cluster_version: ClusterVersion,
+    /// Changes with the replies to [`ListMetadataAddresses`] and `ListRevokedNames`.
+    pub membership_digest: u64,
+}
+
+/// Ends the hold of the session's [`PollSession`], or of its next one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WakePoll {
+    pub session: SessionId,
+}
+
 /// Returns the layout for reading, with a page lease if the leader can grant one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AcquirePageLease {
@@ -116,7 +167,7 @@ pub struct WaitForPageRecalls {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HoldGeneration {
     pub file: FileId,
-    pub duration: std::time::Duration,
+    pub duration: Duration,
 }
 
 /// Releases all of the session's locks or, if it has expired, the open files that are retained for it.

@@ -148,7 +148,7 @@ impl MetadataClient {
             return (route, delay, self.call_route(route, Lane::Control, CheckLeader).await);
         }
         // The delay overlaps the wait, so that an election's winner nearly always holds a probe.
-        let next_probe = self.0.runtime.sleep(delay);
+        let next_probe = self.0.runtime.sleep(self.0.runtime.add_jitter(delay));
         let result = self.call_route(route, Lane::Poll, WaitForLeadership).await;
         if result.is_err() {
             next_probe.await;

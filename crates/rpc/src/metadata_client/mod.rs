@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use stripefs_flow::Backoff;
 use stripefs_layout::BootTime;
 use stripefs_protocol::metadata::{CheckLeader, MetadataError, MetadataRequest, RelayRequest};
+use stripefs_protocol::timing::MEMBERSHIP_POLL_INTERVAL;
 use stripefs_protocol::{Call, Frame};
 use stripefs_runtime::Runtime;
 use tokio::sync::Notify;
@@ -41,6 +42,7 @@ struct Shared {
     /// Held by the one caller that probes the replicas on behalf of all.
     discovery: tokio::sync::Mutex<()>,
     leader_found: Notify,
+    membership_changed: Notify,
     /// Precedes the first discovery.
     preparation: futures::future::Shared<BoxFuture<'static, ()>>,
 }
@@ -55,6 +57,8 @@ struct State {
     discovery_error: Error,
     /// When to ask the other replicas whether one of them leads. Each answer of the leader clears it.
     successor_search_time: Option<BootTime>,
+    /// From the last poll of this node's session, with the time of its reply.
+    membership_digest: Option<(u64, BootTime)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -103,14 +107,16 @@ impl MetadataClient {
             discovery_count: 0,
             discovery_error: NO_LEADER_ERROR,
             successor_search_time: None,
+            membership_digest: None,
         });
-        let (discovery, leader_found) = Default::default();
+        let (discovery, leader_found, membership_changed) = Default::default();
         let client = Self(Arc::new(Shared {
             runtime,
             transport,
             state,
             discovery,
             leader_found,
+            membership_changed,
             preparation: preparation.shared(),
         }));
         client.add_addresses(addresses);
@@ -131,6 +137,41 @@ impl MetadataClient {
         self.0.state.lock().addresses.clone()
     }
 
+    pub fn record_membership_digest(&self, digest: u64) {
+        let previous =
+            self.0.state.lock().membership_digest.replace((digest, self.0.runtime.get_boot_time()));
+        if previous.is_none_or(|(previous, _)| previous != digest) {
+            self.0.membership_changed.notify_waiters();
+        }
+    }
+
+    /// Returns `None` unless a session of this node has recently polled the leader.
+    fn get_membership_digest(&self) -> Option<u64> {
+        let (digest, time) = self.0.state.lock().membership_digest?;
+        (self.0.runtime.get_boot_time() - time < MEMBERSHIP_POLL_INTERVAL).then_some(digest)
+    }
+
+    /// Sends `call`, whose reply changes only with the membership digest, unless that equals `known_digest`.
+    pub(crate) async fn query_membership<C: Call<Error = MetadataError>>(
+        &self,
+        call: C,
+        known_digest: &mut Option<u64>,
+    ) -> Option<C::Response> {
+        let digest = self.get_membership_digest();
+        if digest.is_some() && digest == *known_digest {
+            return None;
+        }
+        let reply = self.call(call, Some(MEMBERSHIP_POLL_INTERVAL)).await.ok()?;
+        *known_digest = digest;
+        Some(reply)
+    }
+
+    /// Completes after `MEMBERSHIP_POLL_INTERVAL`, or when the digest changes. Both count from this call.
+    pub(crate) fn wait_for_membership_query(&self) -> impl Future<Output = ()> {
+        let change = Box::pin(self.0.membership_changed.notified());
+        futures::future::select(change, self.0.runtime.sleep(MEMBERSHIP_POLL_INTERVAL)).map(drop)
+    }
+
     /// Keeps a connection to every replica until the future is dropped. Otherwise all nodes would start their
     /// handshakes with the followers just when those hold an election.
     pub async fn maintain_connections(&self) -> ! {
@@ -139,7 +180,11 @@ impl MetadataClient {
         let mut delay = CONNECTION_REFRESH_INTERVAL / 1000 * (runtime.get_random() % 1000) as u32;
         loop {
             runtime.sleep(std::mem::replace(&mut delay, CONNECTION_REFRESH_INTERVAL)).await;
-            let addresses = self.get_addresses().into_iter();
+            // A session's polls keep the connection to the leader.
+            let polled = self.get_membership_digest().and_then(|_| self.0.state.lock().leader);
+            let is_polled =
+                |address| polled.is_some_and(|leader| leader.route == Route { address, relay: None });
+            let addresses = self.get_addresses().into_iter().filter(|address| !is_polled(*address));
             join_all(addresses.map(|address| transport.call(address, Lane::Control, CheckLeader))).await;
         }
     }
@@ -204,7 +249,7 @@ impl MetadataClient {
             };
             self.0.state.lock().forget_leader(leader, is_unreachable);
             if !delay.is_zero() {
-                self.0.runtime.sleep(delay).await;
+                self.0.runtime.sleep(self.0.runtime.add_jitter(delay)).await;
             }
             delay = RETRY_BACKOFF.increase_delay(delay);
         }

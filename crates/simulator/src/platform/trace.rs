@@ -56,9 +56,7 @@ pub(super) fn describe_reply(server: Host, request: &Frame, reply: &Frame) -> St
         Host::Metadata(_) => match request.clone().decode() {
             Ok(MetadataRequest::Layout(LayoutRequest::RenewLayout(call))) => describe_response(call, reply),
             Ok(MetadataRequest::Server(ServerRequest::JoinCluster(call))) => describe_response(call, reply),
-            Ok(MetadataRequest::Session(SessionRequest::RenewSession(call))) => {
-                describe_response(call, reply)
-            }
+            Ok(MetadataRequest::Session(SessionRequest::PollSession(call))) => describe_response(call, reply),
             Ok(MetadataRequest::Namespace(NamespaceRequest::GetAttributes(call))) => {
                 describe_response(call, reply)
             }

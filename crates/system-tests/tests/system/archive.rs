@@ -150,7 +150,7 @@ async fn a_client_with_the_layout_from_before_a_release_sees_later_writes() {
     fixture.run_action(ArchiveAction::Archive).await.unwrap();
     let (reader, link) = fixture.cluster.open_file().await;
     let is_renewal = |request: &Request| {
-        matches!(request, Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_))))
+        matches!(request, Request::Metadata(MetadataRequest::Session(SessionRequest::PollSession(_))))
     };
     link.set_interceptor(move |request| if is_renewal(request) { Fault::Refuse } else { Fault::None });
     sleep_seconds(2).await;

@@ -66,13 +66,13 @@ async fn an_idle_client_renews_rarely_delays_no_change_and_keeps_what_has_not_ch
     let renewal_count = Arc::new(AtomicUsize::new(0));
     let counter = renewal_count.clone();
     link.set_interceptor(move |request| {
-        let is_renewal =
-            matches!(request, Request::Metadata(MetadataRequest::Lease(LeaseRequest::RenewLeases(_))));
+        let is_renewal = matches!(request, Request::Metadata(_));
         counter.fetch_add(is_renewal.into(), Ordering::Relaxed);
         Fault::None
     });
     sleep_seconds(60).await;
-    assert!(renewal_count.load(Ordering::Relaxed) <= 13, "{renewal_count:?}");
+    // The session's own renewals and the connection's probes take 66 of these.
+    assert!(renewal_count.load(Ordering::Relaxed) <= 66, "{renewal_count:?}");
 
     let start = Instant::now();
     open_striped(&writer, 3).await.write_at(0, create_data(9, 1)).await.unwrap();
@@ -155,11 +155,13 @@ async fn a_write_waits_out_the_lease_of_a_holder_that_is_cut_off() {
     let (writer, reader, link) = start_clients(&cluster).await;
     let file = open_and_read(&reader).await;
     link.set_interceptor(|request| match request {
-        Request::Metadata(MetadataRequest::Lease(_)) => Fault::Refuse,
+        Request::Metadata(
+            MetadataRequest::Lease(_) | MetadataRequest::Session(SessionRequest::PollSession(_)),
+        ) => Fault::Refuse,
         _ => Fault::None,
     });
-    // The renewal that the leader holds has returned by then.
-    tokio::time::sleep(LEASE_DURATION / 3).await;
+    // The poll that the leader holds has returned by then.
+    tokio::time::sleep(LEASE_DURATION * 3 / 5).await;
     assert!((LEASE_DURATION / 4..LEASE_DURATION).contains(&time_first_write(&writer).await));
     assert_eq!(file.read_at(0, 1).await.unwrap(), create_data(9, 1));
     link.clear_interceptor();
@@ -314,6 +316,8 @@ async fn a_create_that_is_repeated_in_a_new_session_does_not_cache_a_renamed_ent
     let cluster = Cluster::start().await;
     let ((writer, _), (client, link)) =
         (cluster.start_client(WaitPolicy::Timeout), cluster.start_client(WaitPolicy::Forever));
+    // Only separate renewals can keep the read leases while the session's fail.
+    link.set_interceptor(refuse_polls);
     client.enable_cache();
     client.open_session().await.unwrap();
     sleep_seconds(2).await;
@@ -330,7 +334,7 @@ async fn a_create_that_is_repeated_in_a_new_session_does_not_cache_a_renamed_ent
         {
             Fault::Refuse
         }
-        _ => Fault::None,
+        request => refuse_polls(request),
     });
     let create = client.create_file(ROOT, FileId::ROOT, b"old", 0o644, None, AccessMode::Read);
     let rename_and_lease = async {
@@ -365,7 +369,8 @@ async fn an_open_needs_the_quorum_while_a_list_of_all_layout_locks_is_unanswered
             {
                 Fault::DelayReply(SESSION_TIMEOUT)
             }
-            _ => Fault::None,
+            // Only separate renewals can keep the read leases meanwhile.
+            request => refuse_polls(request),
         });
         for _ in 0..13 {
             sleep_seconds(1).await;

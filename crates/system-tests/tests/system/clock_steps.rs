@@ -240,7 +240,7 @@ async fn write_before_reader_knows_of_step(
         cluster.environment.set_wall_offset(0);
         sleep_seconds(2).await;
         link.set_interceptor(move |request| match request {
-            Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_))) => renewal_fault(),
+            Request::Metadata(MetadataRequest::Session(SessionRequest::PollSession(_))) => renewal_fault(),
             _ => Fault::None,
         });
         // The cluster clock steps back 3 to 3.25 s after the wall clock.
@@ -422,7 +422,7 @@ async fn a_write_before_the_first_renewal_advances_the_time() {
     cluster.environment.set_wall_offset((STEP_SECONDS - 10) as _);
     let (other_client, link) = cluster.start_client(WaitPolicy::Timeout);
     link.set_interceptor(|request| match request {
-        Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_))) => {
+        Request::Metadata(MetadataRequest::Session(SessionRequest::PollSession(_))) => {
             Fault::DelayReply(Duration::from_millis(200))
         }
         _ => Fault::None,
@@ -465,7 +465,7 @@ async fn write_after_forward_step(renewal_fault: fn() -> Fault) {
     let file = open_striped(&client, 3).await;
     file.write_at(0, create_data(1, 1)).await.unwrap();
     link.set_interceptor(move |request| match request {
-        Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_))) => renewal_fault(),
+        Request::Metadata(MetadataRequest::Session(SessionRequest::PollSession(_))) => renewal_fault(),
         _ => Fault::None,
     });
     sleep_seconds(3).await;
@@ -502,7 +502,7 @@ async fn a_new_workers_write_before_its_first_renewal_advances_the_time() {
     cluster.environment.set_wall_offset((STEP_SECONDS - 10) as _);
     let worker = worker.replace(&cluster);
     worker.link.set_interceptor(|request| match request {
-        Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_))) => {
+        Request::Metadata(MetadataRequest::Session(SessionRequest::PollSession(_))) => {
             Fault::DelayReply(Duration::from_millis(500))
         }
         _ => Fault::None,

@@ -15,7 +15,7 @@ use stripefs_layout::KIB;
 use stripefs_metadata::{MetadataOptions, MetadataService, MetadataStateMachine};
 use stripefs_protocol::Frame;
 use stripefs_protocol::archive::TierLocation;
-use stripefs_protocol::metadata::{DeadlineRequest, FindPendingWork, MetadataRequest};
+use stripefs_protocol::metadata::{DeadlineRequest, FindPendingWork, MetadataRequest, SessionRequest};
 use stripefs_protocol::storage::StorageRequest;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::{Lane, MetadataClient, Peer, Responder, Role, RpcError, Service, Transport};
@@ -71,6 +71,14 @@ pub enum Fault {
     LoseReply(Duration),
     /// The server cannot decode it, like one of the previous release.
     UnknownRequest,
+}
+
+/// Makes a client send a separate request for each part of its poll, as to a leader of the previous release.
+pub fn refuse_polls(request: &Request) -> Fault {
+    match request {
+        Request::Metadata(MetadataRequest::Session(SessionRequest::PollSession(_))) => Fault::UnknownRequest,
+        _ => Fault::None,
+    }
 }
 
 type Services = Arc<Mutex<BTreeMap<SocketAddr, Arc<dyn Service>>>>;

@@ -28,6 +28,7 @@ mod own_changes;
 mod page_leases;
 mod paths;
 mod policies;
+mod polls;
 mod quotas;
 mod rebalance;
 mod restripe;

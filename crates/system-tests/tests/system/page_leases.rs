@@ -311,7 +311,7 @@ async fn a_released_lease_delays_no_writer_and_can_be_acquired_again() {
 #[tokio::test(start_paused = true)]
 async fn the_renewal_after_an_expiry_wakes_a_pending_acquire() {
     let is_renewal = |request: &Request| {
-        matches!(request, Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_))))
+        matches!(request, Request::Metadata(MetadataRequest::Session(SessionRequest::PollSession(_))))
     };
     let cluster = Cluster::start().await;
     let mount = Mount::start(&cluster).await;

@@ -274,8 +274,8 @@ async fn a_client_reports_its_rate_and_stops_reporting_when_it_is_idle() {
     assert_eq!(administration.call(request).await.unwrap().group_count, 0);
     let (sender, reports) = std::sync::mpsc::channel();
     link.set_interceptor(move |request| {
-        if let Request::Metadata(MetadataRequest::Session(SessionRequest::ReportActivity(report))) = request {
-            sender.send(report.clone()).unwrap();
+        if let Request::Metadata(MetadataRequest::Session(SessionRequest::PollSession(poll))) = request {
+            poll.reports.activity.iter().for_each(|report| sender.send(report.clone()).unwrap());
         }
         Fault::None
     });

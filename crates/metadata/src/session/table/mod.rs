@@ -49,7 +49,10 @@ struct Session {
     /// Counts only while the reporter is `client`.
     reported_version: Option<(ClientId, ClusterVersion)>,
     credential_name: String,
+    /// The arrival of the client's last renewal.
     contact_time: BootTime,
+    /// Its leases and its silence count from this time, which is later if that renewal was held.
+    lease_start: BootTime,
     silence: Duration,
     /// The session is live below this silence, even if that exceeds the timeout.
     grace_silence: Duration,
@@ -96,6 +99,7 @@ impl Session {
             client,
             credential_name,
             contact_time: now,
+            lease_start: now,
             silence,
             grace_silence: silence + grace_period,
             recorded_silence: silence,
@@ -115,7 +119,13 @@ impl Session {
     }
 
     fn record_contact(&mut self, now: BootTime) {
-        (self.contact_time, self.silence, self.grace_silence) = (now, Duration::ZERO, Duration::ZERO);
+        self.contact_time = now;
+        self.extend_lease(now);
+    }
+
+    fn extend_lease(&mut self, start_time: BootTime) {
+        self.lease_start = self.lease_start.max(start_time);
+        (self.silence, self.grace_silence) = (Duration::ZERO, Duration::ZERO);
     }
 
     fn notify_client(&mut self) {
@@ -210,7 +220,14 @@ impl SessionTable {
         let credential_name = credential_name.into();
         self.sessions.insert(
             id,
-            Session { client, credential_name, is_mount, contact_time: now, ..Session::default() },
+            Session {
+                client,
+                credential_name,
+                is_mount,
+                contact_time: now,
+                lease_start: now,
+                ..Session::default()
+            },
         );
     }
 
@@ -315,6 +332,21 @@ impl SessionTable {
         Ok(session.recorded_silence.is_zero())
     }
 
+    /// Makes the session and its leases count from `start_time`, and returns that. It extends nothing and returns the
+    /// earliest time if a later leader might know of a silence.
+    pub fn extend_session(&mut self, id: SessionId, start_time: BootTime) -> Result<BootTime, MetadataError> {
+        let session = get_live_session(&mut self.sessions, id)?;
+        if !session.recorded_silence.is_zero() {
+            return Ok(BootTime::default());
+        }
+        session.extend_lease(start_time);
+        Ok(start_time)
+    }
+
+    pub fn wake_poll(&mut self, id: SessionId) {
+        self.sessions.entry(id).and_modify(Session::notify_client);
+    }
+
     /// Counts the time up to a confirmation of leadership, and returns the sessions whose locks can be
     /// released.
     pub fn advance_time(&mut self, now: BootTime) -> Vec<SessionId> {
@@ -322,7 +354,7 @@ impl SessionTable {
         self.recovery_time_left = self.recovery_time_left.saturating_sub(interval);
         let release_timeout = get_release_timeout();
         let ended = self.sessions.iter_mut().filter_map(|(&id, session)| {
-            session.silence += interval.min(now - session.contact_time);
+            session.silence += interval.min(now - session.lease_start);
             (session.silence >= release_timeout).then_some(id)
         });
         let ended = ended.collect();

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, ClientId, FileId, Generation, SessionId};
-use stripefs_protocol::timing::{PAGE_LEASE_DURATION, PAGE_LEASE_POLL_INTERVAL, SESSION_POLL_INTERVAL};
+use stripefs_protocol::metadata::RenewSession;
+use stripefs_protocol::timing::PAGE_LEASE_DURATION;
 
 use super::{Session, SessionTable};
 
-/// A client acknowledges a recall with its next renewal, so the one in flight is not held for long.
+/// A client of the previous release acknowledges a recall with its next renewal, and cannot wake the one in flight.
 const RECALL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
@@ -153,7 +154,7 @@ impl SessionTable {
         let recalled = session.page_recalls.entry(file).or_default();
         *recalled = generation.max(*recalled);
         session.notify_client();
-        let expiry = session.contact_time + PAGE_LEASE_DURATION;
+        let expiry = session.lease_start + PAGE_LEASE_DURATION;
         // The client can hold a later lease beside the recalled one, and the next change must recall that too.
         self.page_leases.update_file(file, |state| {
             (state.set_lease(id, Some(generation)), state.recalls.insert(id, expiry))
@@ -185,12 +186,11 @@ impl SessionTable {
             || recalls.any(|(&id, &expiry)| now < expiry && Some(id) != writer)
     }
 
-    /// Returns the longest time for which a renewal without news is held.
-    pub fn get_poll_interval(&self, id: SessionId, uses_page_leases: bool) -> Duration {
-        match self.sessions.get(&id) {
+    /// Returns the longest time for which a separate renewal without news is held.
+    pub fn get_poll_interval(&self, request: &RenewSession) -> Duration {
+        match self.sessions.get(&request.session) {
             Some(session) if !session.page_recalls.is_empty() => RECALL_POLL_INTERVAL,
-            _ if uses_page_leases => PAGE_LEASE_POLL_INTERVAL,
-            _ => SESSION_POLL_INTERVAL,
+            _ => request.get_max_hold(),
         }
     }
 }
