@@ -13,6 +13,7 @@ use stripefs_client::Client;
 use stripefs_engine::{Store, StoreError};
 use stripefs_layout::MAX_FILE_SIZE;
 use stripefs_protocol::metadata::{DiskHealth, ServerState};
+use stripefs_protocol::timing::CLOCK_STEP_DURATION;
 use stripefs_protocol::timing::SESSION_TIMEOUT;
 
 use crate::Violation;
@@ -263,6 +264,10 @@ impl<'a> FaultInjector<'a> {
                 process.step_wall_clock(seconds);
                 self.sleep_for_fault().await;
                 process.step_wall_clock(-seconds);
+                if self.is_single_fault {
+                    // The cluster clock follows after 3 s, and writes then wait. The next fault would be a second one.
+                    cluster.executor.sleep(Duration::from_secs(3) + CLOCK_STEP_DURATION).await;
+                }
             }
             Fault::Pause => {
                 cluster.get_process(host).pause();

@@ -309,7 +309,10 @@ impl Scenario {
         }
         self.wait_for_migrations(administrator).await?;
         let after = self.require_success("a stat", self.client.get_attributes(file)).await?;
-        if before != after {
+        // After a step back of the clock, the open above replaces an access time in the future, in the background.
+        let is_corrected = after.access_time < before.access_time && after.change_time < before.access_time;
+        let access_time = if is_corrected { after.access_time } else { before.access_time };
+        if (Attributes { access_time, ..before.clone() }) != after {
             return Err(Violation::AttributesChanged(format!("from {before:?} to {after:?}")));
         }
         self.require_success("reads and writes", self.workload.access_files(&self.client)).await
