@@ -9,15 +9,15 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_call_journal::ChangeKind;
 use stripefs_coding::ShardClient;
-use stripefs_flow::Flow;
+use stripefs_flow::{Flow, Rounds};
 use stripefs_layout::{BootTime, ClientId, FileId};
 use stripefs_page_lease::LeaseHolders;
 use stripefs_protocol::metadata::{
     Attempt, DelayCause, ExtendAttempt, GetAttributes, MetadataError, RequestId, TypedAttempt,
 };
 use stripefs_protocol::timing::{
-    DEADLINE_EXTENSION_INTERVAL, SESSION_POLL_INTERVAL, SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT,
-    WRITE_ATTEMPT_LIFETIME,
+    DEADLINE_EXTENSION_INTERVAL, POLL_QUIET_DURATION, SESSION_POLL_INTERVAL, SILENCE_TIMEOUT,
+    UNREACHABLE_TIMEOUT, WRITE_ATTEMPT_LIFETIME,
 };
 use stripefs_protocol::{Call, OpenPermit};
 use stripefs_rpc::{Lane, MetadataClient, Transport};
@@ -32,7 +32,7 @@ use crate::handover::Handover;
 use crate::job::JobTransport;
 use crate::numbers::{InFlightNumber, InFlightNumbers};
 use crate::pending_changes::{Attempts, ChangeScope, PendingChanges};
-use crate::retry::Retry;
+use crate::retry::{Retry, create_unreachable_error};
 use crate::server::ServerView;
 use crate::session::Sessions;
 use crate::slow_calls::{CallTracer, TracedTransport, Wait};
@@ -80,6 +80,7 @@ pub(crate) struct Context {
     servers: Mutex<FxHashMap<SocketAddr, Arc<ServerView>>>,
     /// The [`BootTime`] of the metadata service's last successful reply.
     last_reply_time: AtomicU64,
+    outage_probes: Rounds<(), Error>,
     next_warning_time: Mutex<BootTime>,
 }
 
@@ -117,6 +118,7 @@ impl Context {
             write_clock: WriteClock::default(),
             servers: Mutex::default(),
             last_reply_time: AtomicU64::new(0),
+            outage_probes: Rounds::default(),
             next_warning_time: Mutex::default(),
         }
     }
@@ -415,6 +417,17 @@ impl Context {
         Ok(response)
     }
 
+    /// The waiting calls share one probe, and send none while the reply to the session's poll is not overdue.
+    async fn probe_metadata_service(&self) -> Result<()> {
+        let silence = self.runtime.get_boot_time() - self.get_last_reply_time();
+        if silence < POLL_QUIET_DURATION && self.sessions.get_current().is_some() {
+            self.runtime.sleep(SILENCE_TIMEOUT / 2).await;
+            return Err(create_unreachable_error("the metadata leader", "it has not answered a poll"));
+        }
+        let probe = self.call_metadata_once(GetAttributes { file: FileId::ROOT }, Some(SILENCE_TIMEOUT / 2));
+        Box::pin(self.outage_probes.run(async { probe.await.map(drop) })).await
+    }
+
     /// Completes once the service has answered nothing for the timeout. A slow call alone is not an outage.
     async fn wait_for_metadata_timeout(&self) -> Error {
         let mut retry = self.start_retry();
@@ -427,10 +440,7 @@ impl Context {
                 self.runtime.sleep(SILENCE_TIMEOUT / 2).await;
                 continue;
             }
-            let result = self
-                .call_metadata_once(GetAttributes { file: FileId::ROOT }, Some(SILENCE_TIMEOUT / 2))
-                .await;
-            match result {
+            match self.probe_metadata_service().await {
                 Err(error) if error.is_retryable() && self.get_last_reply_time() < probe_time => {
                     if let Err(error) = self.record_failure(&mut retry, || error) {
                         return error;

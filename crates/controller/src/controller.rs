@@ -75,6 +75,8 @@ pub struct Controller {
     pub(crate) cluster: RwLock<ClusterMap>,
     /// One for each file that has a reconciler.
     pub(crate) mailboxes: Mutex<BTreeMap<FileId, Arc<Mailbox>>>,
+    /// When the leader's requests last waited behind many others.
+    pub(crate) backlog_time: Mutex<Option<stripefs_layout::BootTime>>,
     pub(crate) idle_files: Mutex<IdleFiles>,
     pub(crate) append_completions: Mutex<BTreeMap<FileId, crate::requests::appends::AppendCompletion>>,
     /// Each file's part of `ClusterMap::reservations`. Lock it after the cluster map.
@@ -150,6 +152,7 @@ impl Controller {
                     .with_defect(options.space_defect),
             ),
             mailboxes: Mutex::default(),
+            backlog_time: Mutex::default(),
             idle_files: Mutex::default(),
             append_completions: Mutex::default(),
             unlinked_files: Mutex::default(),

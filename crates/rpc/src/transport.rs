@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::future::Future;
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -174,11 +174,24 @@ pub(crate) fn decode_reply<C: Call>(reply: Frame) -> Result<C::Response, CallErr
 }
 
 /// Answers one call, from any thread. Dropping it fails the call with [`RpcError::ConnectionLost`].
-pub struct Responder(Box<dyn FnOnce(Frame) + Send + Sync>);
+pub struct Responder {
+    send_reply: Box<dyn FnOnce(Frame) + Send + Sync>,
+    connection: Option<Weak<dyn Send + Sync>>,
+}
 
 impl Responder {
     pub fn new(send_reply: impl FnOnce(Frame) + Send + Sync + 'static) -> Self {
-        Self(Box::new(send_reply))
+        Self { send_reply: Box::new(send_reply), connection: None }
+    }
+
+    /// The call counts as abandoned once `connection` is dropped.
+    pub fn with_connection(self, connection: Weak<dyn Send + Sync>) -> Self {
+        Self { connection: Some(connection), ..self }
+    }
+
+    /// Returns whether no reply can reach the caller any more.
+    pub fn is_abandoned(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.strong_count() == 0)
     }
 
     pub fn respond<C: Call>(self, result: Result<C::Response, C::Error>) {
@@ -186,7 +199,7 @@ impl Responder {
     }
 
     pub fn respond_with_frame(self, reply: Frame) {
-        (self.0)(reply);
+        (self.send_reply)(reply);
     }
 }
 

@@ -132,7 +132,7 @@ impl<'a> Poller<'a> {
         let (leases, lease_hold) = context.cache.build_renewal(session, send_time);
         let mut max_hold = lease_hold.min(context.get_job_report_interval()).min(SESSION_POLL_INTERVAL);
         if self.needs_new_phase {
-            max_hold = context.runtime.add_jitter(max_hold * 2 / 3);
+            max_hold = context.runtime.add_jitter(max_hold).saturating_sub(max_hold / 2);
         }
         let jobs = context.take_due_job_report(session, max_hold);
         let reports = SessionReports {

@@ -1,6 +1,7 @@
 //! The tasks that run for a whole leadership term.
 
 mod imports;
+mod load_history;
 mod membership_summary;
 mod monitor;
 mod probes;

@@ -10,6 +10,7 @@ use stripefs_protocol::metadata::LeaderDelay;
 use stripefs_protocol::timing::{HEARTBEAT_DELAY_THRESHOLD, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
 use stripefs_runtime::Runtime;
 
+use super::load_history::LoadHistory;
 use super::{PAGE_SIZE, log_failure};
 use crate::Controller;
 use crate::scheduler::pacer::SAMPLE_INTERVAL;
@@ -47,6 +48,7 @@ pub async fn leave_isolation(controller: Arc<Controller>) {
 pub async fn transfer_slow_leadership(controller: Arc<Controller>) {
     let runtime = &controller.runtime;
     let (mut last_overload_time, mut pauses) = (runtime.get_boot_time(), PauseHistory::default());
+    let mut load = LoadHistory::new(last_overload_time, runtime.get_cpu_time());
     // Until then the reports include heartbeats to the previous leader.
     let own_reports_time = last_overload_time + 2 * SILENCE_TIMEOUT;
     loop {
@@ -60,6 +62,9 @@ pub async fn transfer_slow_leadership(controller: Arc<Controller>) {
             } else if now > own_reports_time {
                 pauses.record_pause(start_time - own_reports_time..now - own_reports_time);
             }
+        }
+        if load.detect_overload(now, runtime.get_cpu_time(), *controller.backlog_time.lock()) {
+            last_overload_time = now;
         }
         let is_starved = !pauses.get_repeated_pause(now - own_reports_time).is_zero();
         let min_delay = if is_starved { LeaderDelay::Frequent } else { LeaderDelay::Constant };
@@ -117,6 +122,11 @@ pub async fn record_outages(controller: Arc<Controller>) {
 }
 
 impl Controller {
+    /// Records that requests have waited behind many others.
+    pub fn record_backlog(&self) {
+        *self.backlog_time.lock() = Some(self.runtime.get_boot_time());
+    }
+
     /// Wakes the reconcilers and the scans if the cluster has changed. Files in use thus fail over at once,
     /// while idle ones wait for their next use or for repair.
     pub(crate) fn announce_topology_change(&self) {

@@ -31,20 +31,25 @@ use super::leases::{Conflicts, Leases};
 use super::point_reads::PointReads;
 use super::quotas::Quotas;
 use super::removed_files::RemovedFiles;
+use super::request_queue::RequestQueue;
 use super::shared_sizes::SharedSizes;
 use super::trash::{Trash, publish_pool_bytes};
 use super::truncate_gates::TruncateGates;
 use super::upgrade::ServerVersions;
 use crate::failure::{Failure, Result};
+use crate::namespace::imports::ImportChange;
 use crate::session::{JobTable, LockWaiters, ReportTable, SessionTable};
 use crate::state::tables::{OPEN_FILES, RETAINED_FILES, SESSIONS};
 use crate::state::{Change, Command, Reply, check_schema};
 
 const LAZY_CONFIRMATION_INTERVAL: Duration = Duration::from_millis(25);
-/// What a client's change counts as, whatever its size.
+/// What a client's change counts as, or each row of a bulk change.
 const PROPOSAL_COST: u64 = 1 << 20;
 /// Further changes of clients wait in a fair queue, so that they delay neither a failover nor a less busy client.
 const MAX_CLIENT_PROPOSAL_COUNT: u64 = 2048;
+
+/// The rows of the bulk changes in progress, which take about 50 ms to apply.
+const MAX_BULK_ROW_COUNT: u64 = 1024;
 
 pub(super) struct Leader {
     pub runtime: Runtime,
@@ -78,6 +83,8 @@ pub(super) struct Leader {
     pub truncate_gates: TruncateGates,
     point_reads: PointReads,
     proposal_credits: Arc<CreditPool>,
+    bulk_credits: Arc<CreditPool>,
+    request_queue: RequestQueue,
     pub reports: Mutex<ReportTable>,
     pub jobs: Mutex<JobTable>,
     /// The credential names that were revoked when the term began.
@@ -147,6 +154,20 @@ async fn commit_command<T: DeserializeOwned>(
     let reply: Reply =
         decode_value(&store.propose_command(command.encode_command(version, boot_time)?).await?)?;
     Ok(decode_value(&reply?)?)
+}
+
+/// Returns the sender and the row count of a change of which a client sends many large ones at once.
+fn describe_bulk_change(change: &Change) -> Option<(u64, usize)> {
+    match change {
+        Change::Undelete(request) => Some((request.id.client.0, request.entries.len())),
+        Change::DiscardTrash(request) | Change::DiscardListedTrash(request, _) => {
+            Some((request.id.client.0, request.files.len()))
+        }
+        Change::Import(ImportChange::Update(update)) => {
+            Some((update.pass.import.0, update.entries.len() + update.removed_names.len()))
+        }
+        _ => None,
+    }
 }
 
 fn get_owner(view: &dyn View, file: FileId) -> Result<Option<(FileOwner, u16, Timestamp)>, StoreError> {
@@ -244,6 +265,11 @@ impl Leader {
                 runtime.clone(),
                 Window::with_fixed_size(MAX_CLIENT_PROPOSAL_COUNT * PROPOSAL_COST),
             ),
+            bulk_credits: CreditPool::new(
+                runtime.clone(),
+                Window::with_fixed_size(MAX_BULK_ROW_COUNT * PROPOSAL_COST),
+            ),
+            request_queue: replica.request_queue.clone(),
             start_time: runtime.get_boot_time(),
             confirmation_time: AtomicU64::new(0),
             membership_digest: AtomicU64::new(0),
@@ -316,6 +342,14 @@ impl Leader {
 
     pub async fn commit_change<T: DeserializeOwned>(&self, change: Change) -> Result<T> {
         self.check_domain_count(&change).await?;
+        // This precedes the locks on names, which other changes need.
+        let _credit = match describe_bulk_change(&change) {
+            Some((sender, row_count)) => {
+                let cost = row_count.max(1) as u64 * PROPOSAL_COST;
+                Some(Box::pin(self.bulk_credits.acquire_credit(Flow::for_client(sender, 0), cost)).await)
+            }
+            None => None,
+        };
         match Conflicts::from_change(&change) {
             Some(conflicts) => self.commit_after_recalls(change, conflicts).await,
             None => self.propose_change(change).await,
@@ -380,7 +414,7 @@ impl Leader {
         &self,
         read: impl FnOnce(&dyn View) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let store = self.store.clone();
+        let (store, _credit) = (self.store.clone(), self.request_queue.add_work());
         self.runtime.run_blocking(move || read(&*store.get_view())).await
     }
 
@@ -390,6 +424,7 @@ impl Leader {
         read: impl FnOnce(&dyn View) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let store = self.store.clone();
+        let _credit = self.point_reads.is_offloading().then(|| self.request_queue.add_work());
         self.point_reads.run_read(&self.runtime, move || read(&*store.get_view())).await
     }
 

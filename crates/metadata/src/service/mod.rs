@@ -31,6 +31,7 @@ mod quota_usage;
 mod quotas;
 mod relay;
 mod removed_files;
+mod request_queue;
 mod retentions;
 mod server_credentials;
 mod sessions;
@@ -45,15 +46,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clock::ClockObserver;
-use futures::future::{AbortHandle, abortable, join, select};
+use futures::future::{AbortHandle, abortable, join, poll_immediate, select};
 use leader::Leader;
 pub(crate) use leader::generate_key;
 use parking_lot::Mutex;
+use request_queue::{Admission, RequestQueue};
 use stripefs_consensus::ReplicatedStore;
+use stripefs_flow::Credit;
 use stripefs_protocol::Frame;
 use stripefs_protocol::metadata::{
     AdministrationRequest, ClusterStatus, MetadataError, MetadataRequest, SessionRequest, VersionRequest,
 };
+use stripefs_protocol::timing::HEARTBEAT_DELAY_THRESHOLD;
 use stripefs_protocol::verification::ReportTargets;
 use stripefs_rpc::{Peer, Responder, Service, Transport};
 use stripefs_runtime::Runtime;
@@ -84,6 +88,7 @@ struct Replica {
     leader_signal: Notify,
     term_end_signal: Notify,
     clock_observer: ClockObserver,
+    request_queue: RequestQueue,
 }
 
 /// Stops the term's leader when the term ends or the service stops.
@@ -109,6 +114,7 @@ impl MetadataService {
     ) -> Arc<Self> {
         let (leader, leader_signal, term_end_signal, clock_observer) = Default::default();
         let replica = Arc::new(Replica {
+            request_queue: RequestQueue::new(runtime.clone()),
             runtime,
             transport,
             store,
@@ -224,8 +230,34 @@ impl Replica {
         }
     }
 
-    async fn answer_frame(&self, peer: &Peer, frame: Frame) -> Result<Frame> {
-        match admission::admit_request(peer.role, frame, self.options.squashes_root)? {
+    /// An error has the same encoding for every response type.
+    fn encode_failure(&self, failure: Failure) -> Frame {
+        Frame::encode(&Err::<(), MetadataError>(self.convert_failure(failure)))
+    }
+
+    /// Holds `credit` until the request first waits.
+    async fn serve_call(&self, peer: &Peer, request: MetadataRequest, responder: Responder, credit: Credit) {
+        let (term_end, mut answer) =
+            (self.term_end_signal.notified(), pin!(self.answer_request(peer, request)));
+        let encode_result =
+            |result: Result<Frame>| result.unwrap_or_else(|failure| self.encode_failure(failure));
+        if let Some(result) = poll_immediate(&mut answer).await {
+            return responder.respond_with_frame(encode_result(result));
+        }
+        drop(credit);
+        tokio::select! {
+            biased;
+            result = &mut answer => responder.respond_with_frame(encode_result(result)),
+            () = term_end => {
+                // The next leader would repeat any wait of the request, so the client goes there at once.
+                responder.respond_with_frame(self.encode_failure(MetadataError::NotLeader { leader: None }.into()));
+                drop(answer.await);
+            }
+        }
+    }
+
+    async fn answer_request(&self, peer: &Peer, request: MetadataRequest) -> Result<Frame> {
+        match request {
             MetadataRequest::Relay(request) => self.answer_relay_request(peer, request).await,
             MetadataRequest::Administration(AdministrationRequest::GetCredentialName(_)) => {
                 Ok(Frame::encode(&Ok::<_, MetadataError>(&self.options.credential_name)))
@@ -255,19 +287,27 @@ impl Replica {
 impl Service for MetadataService {
     fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
         let (replica, peer) = (self.replica.clone(), peer.clone());
+        let request = match admission::admit_request(peer.role, request, replica.options.squashes_root) {
+            Ok(request) => request,
+            Err(error) => return responder.respond_with_frame(replica.encode_failure(error.into())),
+        };
+        let admission = replica.request_queue.admit_request(&peer, &request);
+        let backlog_time =
+            (!matches!(admission, Admission::Ready(_))).then(|| replica.runtime.get_boot_time());
         self.replica.runtime.spawn(async move {
-            // An error has the same encoding for every response type.
-            let encode_error =
-                |failure| Frame::encode(&Err::<(), MetadataError>(replica.convert_failure(failure)));
-            let mut answer = pin!(replica.answer_frame(&peer, request));
-            tokio::select! {
-                biased;
-                result = &mut answer => responder.respond_with_frame(result.unwrap_or_else(encode_error)),
-                () = replica.term_end_signal.notified() => {
-                    // The next leader would repeat any wait of the request, so the client goes there at once.
-                    responder.respond_with_frame(encode_error(MetadataError::NotLeader { leader: None }.into()));
-                    drop(answer.await);
-                }
+            let credit = replica.request_queue.wait_for_credit(admission).await;
+            if backlog_time
+                .is_some_and(|time| replica.runtime.get_boot_time() - time >= HEARTBEAT_DELAY_THRESHOLD / 2)
+                && let Some(Ok(leader)) = &*replica.leader.lock()
+            {
+                leader.controller.record_backlog();
+            }
+            match credit {
+                // Its client has given up or repeats it on another connection.
+                _ if backlog_time.is_some() && responder.is_abandoned() => {}
+                // Boxed, so that a queued request takes little memory.
+                Ok(credit) => Box::pin(replica.serve_call(&peer, request, responder, credit)).await,
+                Err(error) => responder.respond_with_frame(replica.encode_failure(error.into())),
             }
         });
     }

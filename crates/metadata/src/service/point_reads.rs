@@ -19,6 +19,10 @@ pub(super) struct PointReads {
 }
 
 impl PointReads {
+    pub fn is_offloading(&self) -> bool {
+        self.remaining_offload_count.load(Relaxed) > 0
+    }
+
     pub async fn run_read<T: Send + 'static>(
         &self,
         runtime: &Runtime,
@@ -28,7 +32,7 @@ impl PointReads {
             let start_time = runtime.get_boot_time();
             (read(), runtime.get_boot_time() - start_time)
         };
-        let (result, duration) = if self.remaining_offload_count.load(Relaxed) == 0 {
+        let (result, duration) = if !self.is_offloading() {
             measure_read(runtime)
         } else {
             let clock = runtime.clone();

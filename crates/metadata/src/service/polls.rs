@@ -51,7 +51,10 @@ impl Leader {
         if is_confirmed {
             self.confirm_term().await?;
         }
-        let end_time = round_down_time(arrival_time + max_hold.min(SESSION_POLL_INTERVAL), REPLY_INTERVAL);
+        let end_time = round_down_time(
+            arrival_time + max_hold.min(SESSION_POLL_INTERVAL) + REPLY_INTERVAL / 2,
+            REPLY_INTERVAL,
+        );
         let has_timed_out = is_accepted && self.hold_poll(&request, leases.as_ref(), end_time).await;
         is_confirmed |= self.get_confirmation_time() > arrival_time;
         let skips_confirmation = self.leases.defect == Some(LeaseDefect::SkipPollConfirmation);

@@ -8,6 +8,7 @@ use stripefs_protocol::{Call, Frame};
 use stripefs_rpc::{Peer, Role};
 
 use crate::fixture::*;
+use crate::overload::build_poll;
 
 #[tokio::test(start_paused = true)]
 async fn each_role_sends_only_its_own_requests() {
@@ -162,6 +163,10 @@ async fn only_the_credential_that_opened_a_session_can_use_it() {
             Open { user: build_user(0), session, file, mask: 4, holder: None }.into(),
             renew_leases(session, None).into(),
             renew_leases(own_session, Some(holder)).into(),
+            build_poll(session).into(),
+            WakePoll { session }.into(),
+            PollSession { leases: Some(renew_leases(own_session, Some(holder))), ..build_poll(own_session) }
+                .into(),
         ] {
             let reply: Result<()> = call_as_other(MetadataRequest::clone(&request)).await.decode().unwrap();
             assert_eq!(reply, Err(MetadataError::SessionExpired(session)), "{request:?}");

@@ -6,5 +6,6 @@ mod file_locks;
 mod fixture;
 mod linux_comparison;
 mod namespace;
+mod overload;
 mod retries;
 mod sessions;

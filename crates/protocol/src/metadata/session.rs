@@ -115,7 +115,7 @@ pub struct PollSession {
     pub renewal: RenewSession,
     pub leases: Option<super::RenewLeases>,
     pub reports: SessionReports,
-    /// The leader limits it to `SESSION_POLL_INTERVAL`, and may reply up to 0.1 s sooner.
+    /// The leader limits it to `SESSION_POLL_INTERVAL`, and replies up to 50 ms sooner or later.
     pub max_hold: Duration,
 }
 

@@ -11,10 +11,13 @@ use super::{Leader, MetadataClient, Route};
 use crate::{CallError, Lane};
 
 const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval grows with the call's wait up to this, because a leader that stays silent without a successor is busy.
+const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 
 impl MetadataClient {
     /// Runs beside a call to `leader`, and completes once another replica is known to lead.
     pub(super) async fn wait_for_successor(&self, leader: Leader) {
+        let start_time = self.0.runtime.get_boot_time();
         loop {
             let leader_found = self.0.leader_found.notified();
             {
@@ -23,7 +26,8 @@ impl MetadataClient {
                     return;
                 }
                 if now >= *state.successor_search_time.get_or_insert(now + POLL_QUIET_DURATION) {
-                    state.successor_search_time = Some(now + SEARCH_INTERVAL);
+                    let interval = ((now - start_time) / 5).clamp(SEARCH_INTERVAL, MAX_SEARCH_INTERVAL);
+                    state.successor_search_time = Some(now + interval);
                     self.0.runtime.spawn(self.clone().search_successor(leader, state.discovery_count));
                 }
             }

@@ -263,7 +263,10 @@ impl Connection {
                     self.poll_size.fetch_add(poll_size, Ordering::Relaxed);
                     let (connection, credit) = (Arc::downgrade(self), Some(credit));
                     let call = PendingCall { connection, id, time_offset, poll_size, reply: None, credit };
-                    service.clone().handle_call(peer, frame, Responder::new(|reply| call.send_reply(reply)));
+                    let connection = call.connection.clone();
+                    let responder =
+                        Responder::new(|reply| call.send_reply(reply)).with_connection(connection);
+                    service.clone().handle_call(peer, frame, responder);
                 }
                 (Kind::Ping, _) => drop(self.message_count.fetch_add(1, Ordering::Relaxed)),
                 (Kind::Message, credit) => {
