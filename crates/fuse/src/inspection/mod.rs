@@ -189,6 +189,11 @@ impl Thread {
         Some(i32::from_str_radix(flags.trim(), 8).ok()? & libc::O_DIRECT == 0)
     }
 
+    /// Returns false also if the thread is not visible.
+    pub(crate) fn is_runnable(self) -> bool {
+        self.read_state().is_some_and(|(state, _)| state == 'R')
+    }
+
     pub(crate) fn has_exited(self) -> bool {
         self.find_directory().is_some_and(|directory| is_exiting(&directory))
     }

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::state::{CacheState, LOCK_TIMEOUT};
 use super::updates::FAILURE_INTERVAL;
 use super::{KernelInode, Result};
+use crate::inspection::Thread;
 
 const MARKER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -56,6 +57,7 @@ impl KernelInode {
     pub(super) async fn check_marker(self: &Arc<Self>) -> Result<()> {
         let read_marker = async {
             let call = self.build_passive_call().await?;
+            self.state.lock().check_caller(|thread_id| Thread(thread_id).is_runnable());
             let marker = match self.context.connection.query_cached_status(call).await {
                 Ok(status) => Some(status.stx_atime.tv_nsec),
                 Err(error) => {
@@ -76,6 +78,11 @@ impl KernelInode {
             _ = self.wait_until(|state| !state.awaits_marker()) => Ok(()),
             result = read_marker => result,
         }
+    }
+
+    /// Looks for the marker of a reply that forbids an inflation. The update task may be waiting for the cluster.
+    pub(super) async fn poll_marker(self: Arc<Self>) {
+        while self.state.lock().forbids_inflation() && self.check_marker().await.is_ok() {}
     }
 
     /// Takes the inode lock for as long as `needs_evidence` holds.

@@ -156,6 +156,9 @@ impl KernelInode {
 
     /// Makes every read send a request, which waits until the lease is back.
     pub(super) async fn handle_lost_lease(self: &Arc<Self>) {
+        if self.state.lock().forbids_inflation() {
+            tokio::spawn(tokio::time::timeout(2 * LOST_LEASE_TIMEOUT, self.clone().poll_marker()));
+        }
         // A locked page may be waiting for the next lease, which waits for this call. The invalidation comes first
         // because of the zeros after the end of the file.
         let inode = self.clone();
@@ -168,7 +171,7 @@ impl KernelInode {
                 state.request_inode_lock();
             }
             // The reads for which a refresh waits could not end at an inflated size, and a seek would return it.
-            let must_wait = pages.refresh_call_count > 0 || state.is_seeking();
+            let must_wait = pages.refresh_call_count > 0 || state.is_seeking() || state.forbids_inflation();
             if must_wait && start_time.elapsed() < LOST_LEASE_TIMEOUT {
                 return false;
             }

@@ -424,7 +424,7 @@ impl LockedRequest {
             && (has_readers || inode.has_leased_pages() || inode.pages.lock().has_writable_mapping());
         let can_freeze =
             |state: &CacheState| !keeps_size || !state.has_handles() || state.find_stable_size().is_some();
-        let (version, stable_size) = loop {
+        loop {
             inode.wait_until(can_freeze).await?;
             let result = inode.change_state(|state| {
                 can_freeze(state).then(|| {
@@ -438,24 +438,25 @@ impl LockedRequest {
             if version != self.start_version || is_resent || has_lease && !self.had_lease {
                 attributes = inode.context.client.get_attributes(inode.file).await.map_err(to_errno)?;
             }
-            // If the lease was lost during that query, `stable_size` would replace the inflated size with an old one.
-            if stable_size.is_none() || !inode.state.lock().may_be_inflated() {
-                break (version, stable_size);
+            *inode.attributes.lock() = Some(attributes.clone());
+            let (size, version) = stable_size.unwrap_or((attributes.size, version));
+            if self.holder == LockHolder::Truncate {
+                Box::pin(inode.prepare_truncate_reply(requested_size.unwrap_or(u64::MAX), size)).await;
             }
-            inode.change_state(CacheState::unfreeze);
-        };
-        *inode.attributes.lock() = Some(attributes.clone());
-        let version = stable_size.map_or(version, |(size, version)| {
-            attributes.size = size;
-            version
-        });
-        if self.holder == LockHolder::Truncate {
-            Box::pin(inode.prepare_truncate_reply(requested_size.unwrap_or(u64::MAX), attributes.size)).await;
+            // No wait follows the record, so the request cannot be cancelled any more.
+            let is_recorded = inode.change_state(|state| {
+                // If the lease was lost since the freeze, `stable_size` would replace the inflated size with an old one.
+                if stable_size.is_some() && state.may_be_inflated() {
+                    state.unfreeze();
+                    return false;
+                }
+                state.record_forced_reply((size, (&attributes).into()), version, self.call, Instant::now());
+                true
+            });
+            if is_recorded {
+                return Ok(add_marker(Attributes { size, ..attributes }, self.call));
+            }
         }
-        // No wait follows, so the request cannot be cancelled any more.
-        let reply = (attributes.size, (&attributes).into());
-        inode.change_state(|state| state.record_forced_reply(reply, version, self.call, Instant::now()));
-        Ok(add_marker(attributes, self.call))
     }
 
     /// Precedes a change after whose reply the kernel zeroes `range` in its pages.

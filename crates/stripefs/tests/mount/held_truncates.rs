@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{TryRecvError, channel};
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use crate::mappings::PAGE_SIZE;
@@ -20,13 +21,34 @@ fn bind_current_thread(cpu: usize) {
     }
 }
 
+/// The kernel reserves some time for ordinary threads, but none for a second thread with this priority.
+pub fn set_real_time_priority() {
+    // SAFETY: the pointer is valid for the call.
+    let result =
+        unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO, &libc::sched_param { sched_priority: 1 }) };
+    assert_eq!(result, 0);
+}
+
 /// Runs `during_call` while a real-time thread occupies the CPU of `call`, from before its reply on. That ends after
 /// [`MAX_HOLD_DURATION`], because `during_call` may wait for `call`.
 pub fn run_during_preempted_call<T>(
     cluster: &TestCluster,
+    call: (i64, impl FnOnce() + Send + 'static),
+    during_call: impl FnOnce() -> T,
+) -> T {
+    run_during_preemption(cluster, MAX_HOLD_DURATION, call, during_call)
+}
+
+/// Like [`run_during_preempted_call`], for up to `max_duration`.
+pub fn run_during_preemption<T>(
+    cluster: &TestCluster,
+    max_duration: Duration,
     (system_call, call): (i64, impl FnOnce() + Send + 'static),
     during_call: impl FnOnce() -> T,
 ) -> T {
+    // Two of these on one CPU would prolong each other.
+    static PREEMPTION: Mutex<()> = Mutex::new(());
+    let _guard = PREEMPTION.lock().unwrap_or_else(PoisonError::into_inner);
     // SAFETY: the call has no arguments.
     let cpu = unsafe { libc::sched_getcpu() } as usize;
     let pause = pause_storage_servers(cluster);
@@ -39,15 +61,9 @@ pub fn run_during_preempted_call<T>(
     let (end_sender, end_receiver) = channel::<()>();
     let occupant = std::thread::spawn(move || {
         bind_current_thread(cpu);
-        // SAFETY: the pointer is valid for the call.
-        let result = unsafe {
-            libc::sched_setscheduler(0, libc::SCHED_FIFO, &libc::sched_param { sched_priority: 1 })
-        };
-        assert_eq!(result, 0);
+        set_real_time_priority();
         let start_time = Instant::now();
-        while end_receiver.try_recv() == Err(TryRecvError::Empty) && start_time.elapsed() < MAX_HOLD_DURATION
-        {
-        }
+        while end_receiver.try_recv() == Err(TryRecvError::Empty) && start_time.elapsed() < max_duration {}
     });
     drop(pause);
     let result = during_call();

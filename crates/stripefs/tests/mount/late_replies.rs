@@ -14,13 +14,14 @@ use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::io::{ReadWriteFlags, pwritev2};
 use rustix::process::{Resource, Rlimit, setrlimit};
 use stripefs_local::NodeName;
+use stripefs_protocol::timing::PAGE_LEASE_DURATION;
 
-use crate::held_truncates::run_during_preempted_call;
-use crate::mappings::PAGE_SIZE;
+use crate::held_truncates::{run_during_preempted_call, run_during_preemption, set_real_time_priority};
+use crate::mappings::{PAGE_SIZE, create_file, run_beside};
 use crate::support::*;
 use crate::system_calls::*;
 use crate::threads::ChildProcess;
-use crate::workers::MOUNT;
+use crate::workers::{MOUNT, REPLACE, inject_fault};
 
 /// Most replies are sent by then. A slower one gives the same results.
 const REPLY_DELAY: Duration = Duration::from_millis(150);
@@ -113,6 +114,35 @@ fn late_reply_to_a_chmod_undoes_no_remote_extension() {
     }
 }
 
+/// The remote write returns at the end of the lease. The stores follow it, and precede the return of `fchmod`.
+#[test]
+fn reply_to_a_chmod_after_the_lease_discards_no_store_and_zeroes_no_remote_write() {
+    for replaces_worker in [false, true] {
+        let cluster = start_cluster(2);
+        let [local, remote] = create_file(&cluster, 2);
+        let (mapping, changed_file) = (Mapping::new(&local, PAGE_SIZE), local.try_clone().unwrap());
+        assert_eq!(mapping.load_byte(0), 1);
+        let change_mode = move || {
+            set_real_time_priority();
+            rustix::fs::fchmod(changed_file, 0o600.into()).unwrap()
+        };
+        run_during_preemption(&cluster, 2 * PAGE_LEASE_DURATION, (libc::SYS_fchmod, change_mode), || {
+            wait_until("the mode is changed", || {
+                remote.metadata().unwrap().permissions().mode() & 0o777 == 0o600
+            });
+            std::thread::sleep(REPLY_DELAY);
+            if replaces_worker {
+                inject_fault(&cluster, REPLACE);
+            }
+            remote.write_all_at(&[2; 2], 2).unwrap();
+            std::thread::sleep(6 * REPLY_DELAY);
+            mapping.store_byte(3, 3);
+        });
+        mapping.sync_pages();
+        assert_eq!(read_content(&remote), [1, 1, 2, 3], "replaces_worker={replaces_worker}");
+    }
+}
+
 #[test]
 fn late_reply_to_a_punch_zeroes_no_later_remote_write() {
     let cluster = start_cluster(2);
@@ -172,7 +202,7 @@ fn allocation_hides_no_remote_write_after_the_old_size() {
         }
     };
     let read_page = || fadvise(&reader, 0, NonZero::new(1), Advice::WillNeed).unwrap();
-    crate::mappings::run_beside(read_page, race_calls);
+    run_beside(read_page, race_calls);
 }
 
 #[test]
@@ -192,7 +222,7 @@ fn page_fault_beside_two_mounts_truncates_returns() {
             });
         }
     };
-    crate::mappings::run_beside(|| assert_eq!(mapping.load_byte(0), 1), truncate_file);
+    run_beside(|| assert_eq!(mapping.load_byte(0), 1), truncate_file);
 }
 
 #[test]
@@ -226,7 +256,7 @@ fn read_ahead_through_a_write_only_descriptor_blocks_no_append() {
             assert_eq!(cluster.get_worker_id(MOUNT).unwrap(), worker_id);
         }
     };
-    crate::mappings::run_beside(|| fadvise(&file, 0, None, Advice::WillNeed).unwrap(), append_records);
+    run_beside(|| fadvise(&file, 0, None, Advice::WillNeed).unwrap(), append_records);
 }
 
 /// The rename holds the inode lock while it waits for a paused mount that has cached the directory.

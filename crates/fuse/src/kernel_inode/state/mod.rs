@@ -388,10 +388,12 @@ impl CacheState {
     pub(super) fn begin_unleased_period(&mut self, has_writable_mapping: bool, now: Instant) -> bool {
         let inflates = (has_writable_mapping || self.users.has_readers())
             && !self.is_inflated
+            && !self.forbids_inflation()
             && !self.may_size_change_wait_for_page(now);
         if inflates {
-            // The kernel may have applied that reply before the inflation.
+            // The kernel may apply that reply before or after the inflation.
             self.mark_overtaken_reply();
+            self.record_size_difference();
             self.record_excess();
         }
         inflates

@@ -73,6 +73,8 @@ pub(super) struct UnappliedReply {
     is_unconfirmable: bool,
     /// Another reply may have replaced the marker, or the previous worker may not have sent this one.
     pub(super) may_lack_marker: bool,
+    /// The thread was runnable at the latest check, and so may not have run since the reply.
+    is_caller_runnable: bool,
     /// A read has filled a page that the caller may yet change.
     has_fill: bool,
 }
@@ -140,6 +142,7 @@ impl CacheState {
             is_overtaken: false,
             is_unconfirmable: false,
             may_lack_marker: false,
+            is_caller_runnable: true,
             has_fill: false,
         });
     }
@@ -187,6 +190,18 @@ impl CacheState {
     pub(super) fn mark_overtaken_reply(&mut self) {
         self.unapplied_reply.iter_mut().for_each(|reply| reply.is_overtaken = true);
         self.creation.iter_mut().for_each(|creation| creation.is_overtaken = true);
+    }
+
+    /// Records that the caller of a forced reply may find another size than the one at the time of that reply.
+    pub(super) fn record_size_difference(&mut self) {
+        if let Some(UnappliedReply {
+            kind: ReplyKind::Forced { changes_size, .. },
+            is_size_applied: false,
+            ..
+        }) = &mut self.unapplied_reply
+        {
+            *changes_size = true;
+        }
     }
 
     fn get_awaited_reply(&self) -> Option<UnappliedReply> {
@@ -251,6 +266,13 @@ impl CacheState {
             || self.get_awaited_reply().is_some_and(|reply| reply.find_pending_size().is_some())
     }
 
+    /// Precedes each read of the marker. `is_runnable` gets the ID of the thread whose marker may be lost.
+    pub(crate) fn check_caller(&mut self, is_runnable: impl FnOnce(u32) -> bool) {
+        if let Some(reply) = self.unapplied_reply.as_mut().filter(|reply| reply.may_lack_marker) {
+            reply.is_caller_runnable = is_runnable(reply.call.thread_id);
+        }
+    }
+
     /// Records the result of [`Step::Confirm`], which is `None` if the mount cannot call itself.
     pub(crate) fn record_marker(&mut self, marker: Option<u32>) {
         match (self.creation, marker) {
@@ -304,8 +326,10 @@ impl CacheState {
     /// Returns a wait if a forced reply could undo an update.
     pub(super) fn wait_for_forced_size(&mut self, now: Instant) -> Option<Step> {
         // The lock call can wait behind a caller that waits for this update, so nothing else would end that cycle.
-        let is_marker_lost =
-            |reply: UnappliedReply| reply.may_lack_marker && reply.time + PAGE_LEASE_DURATION <= now;
+        // A thread does not sleep between its reply and the marker.
+        let is_marker_lost = |reply: UnappliedReply| {
+            reply.may_lack_marker && !reply.is_caller_runnable && reply.time + PAGE_LEASE_DURATION <= now
+        };
         if self
             .get_awaited_reply()
             .is_some_and(|reply| reply.find_pending_size().is_some() && is_marker_lost(reply))
@@ -325,6 +349,15 @@ impl CacheState {
             matches!(reply.kind, ReplyKind::Forced { is_truncate: true, .. })
                 && (reply.is_overtaken || reply.find_zeroed_range().is_some())
         })
+    }
+
+    /// Returns whether an inflation could make a caller discard the pages after the size of its reply. Except during a
+    /// truncate, the kernel would meanwhile accept a larger size, and stores to those pages.
+    pub(crate) fn forbids_inflation(&self) -> bool {
+        self.creation.is_some()
+            || self.get_awaited_reply().is_some_and(|reply| {
+                matches!(reply.kind, ReplyKind::Forced { is_truncate: false, .. }) && !reply.is_size_applied
+            })
     }
 
     /// Returns whether a caller may yet read or replace the size, so that it must not be inflated.
@@ -354,10 +387,15 @@ impl CacheState {
         !self.has_handles() && self.has_forced_reply() && self.get_awaited_reply().is_some()
     }
 
-    /// Returns whether an open must wait after the addition of its handle, because a copy would discard its stores.
+    /// Returns whether an open must wait after the addition of its handle, because a caller would discard its stores.
     pub(crate) fn delays_open_reply(&self) -> bool {
-        self.users.mappable_count > 0
-            && self.get_awaited_reply().is_some_and(|reply| reply.kind == ReplyKind::Copy)
+        let discards_pages = |reply: UnappliedReply| {
+            matches!(
+                reply.kind,
+                ReplyKind::Copy | ReplyKind::Forced { is_truncate: false, changes_size: true, .. }
+            )
+        };
+        self.users.mappable_count > 0 && self.get_awaited_reply().is_some_and(discards_pages)
     }
 
     /// Returns the range of a punch that has its reply.

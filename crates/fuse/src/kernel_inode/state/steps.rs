@@ -91,7 +91,9 @@ impl CacheState {
 
     /// Returns the kernel's size and its version, if that size is known and no step is changing it.
     pub(crate) fn find_stable_size(&self) -> Option<(u64, Version)> {
-        let is_stable = self.find_raise().is_none() && !self.is_refreshing() && self.get_raised_size() == 0;
+        let is_stable = self.find_raise().is_none()
+            && !self.is_refreshing()
+            && self.get_raised_size().max(self.step_raise_size) == 0;
         let is_known = self.has_size(self.size.min) || !self.has_steps() && !self.may_be_inflated();
         (is_stable && is_known).then_some((self.size.min, self.applied_version))
     }
@@ -344,6 +346,13 @@ impl CacheState {
     pub(crate) fn record_overtaken_step(&mut self, size: u64) {
         self.record_overtaken_size(size);
         self.mark_overtaken_reply();
+        if self
+            .unapplied_reply
+            .and_then(|reply| reply.find_pending_size())
+            .is_some_and(|pending| pending < size)
+        {
+            self.record_size_difference();
+        }
         self.request_update();
     }
 

@@ -623,6 +623,36 @@ fn next_worker_waits_only_one_lease_for_a_marker_that_may_never_have_been_sent()
     driver.state.add_handle(HandleUse::Write, WRITER);
     assert_eq!(driver.run_steps(), []);
     driver.now += stripefs_protocol::timing::PAGE_LEASE_DURATION;
+    driver.state.check_caller(|thread_id| thread_id == CALL.thread_id);
+    assert_eq!(driver.run_steps(), []);
+    driver.state.check_caller(|_| false);
     assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
     assert_eq!(driver.pass_inode_lock(), [Step::Query, Step::Refresh]);
+}
+
+#[test]
+fn lost_lease_inflates_the_size_only_after_the_reply_to_a_chmod_or_create_is_applied() {
+    let replies: [fn(&mut CacheState); 2] = [
+        |state| state.record_forced_reply((4, PERMISSIONS), state.get_version(), CALL, Instant::now()),
+        |state| _ = state.record_creation(4, false, CALL, Instant::now()),
+    ];
+    for send_reply in replies {
+        let Driver { mut state, now, .. } = Driver::open(HandleUse::Read, 4);
+        send_reply(&mut state);
+        assert!(!state.begin_unleased_period(true, now));
+        state.record_marker(Some(CALL.get_marker()));
+        assert!(state.begin_unleased_period(true, now));
+    }
+}
+
+#[test]
+fn mappable_open_waits_for_a_chmod_that_discards_pages() {
+    let Driver { mut state, now, .. } = Driver::open_inflated();
+    state.freeze();
+    state.record_forced_reply((4, PERMISSIONS), state.get_version(), CALL, now);
+    state.add_mappable_handle();
+    state.record_marker(Some(CALL.get_marker()));
+    assert!(state.delays_open_reply());
+    state.record_request(CALL.thread_id);
+    assert!(!state.delays_open_reply());
 }

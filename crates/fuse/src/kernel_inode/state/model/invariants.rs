@@ -1,6 +1,7 @@
 //! What must hold in each state.
 
 use super::super::{INFLATED_SIZE, ReplyKind};
+use super::callers::{CallerPhase, Reply};
 use super::scenario::{Exception, Scenario};
 use super::system::System;
 
@@ -19,11 +20,15 @@ pub(super) enum Invariant {
     /// With such a descriptor, it exceeds no remote truncate that has returned, unless page reads would wait.
     SizeExcludesTruncatedBytes,
     SeekReturnsTrueSize,
+    /// A reply to `SETATTR` that finds another size, and so zeroes and discards pages, has `changes_size`.
+    PageTruncationIsRecorded,
+    /// With a descriptor for reading, only the reply to a truncate finds another size.
+    OnlyTruncateDiscardsPages,
     /// When all calls have returned, an open file has its true size and a lease, or the inflated size.
     IdleSizeIsCurrent,
 }
 
-pub(super) const INVARIANTS: [Invariant; 8] = [
+pub(super) const INVARIANTS: [Invariant; 10] = [
     Invariant::BoundsContainSize,
     Invariant::OffsetsContainAppend,
     Invariant::AppendIsInspected,
@@ -31,6 +36,8 @@ pub(super) const INVARIANTS: [Invariant; 8] = [
     Invariant::SizeIncludesReturnedChanges,
     Invariant::SizeExcludesTruncatedBytes,
     Invariant::SeekReturnsTrueSize,
+    Invariant::PageTruncationIsRecorded,
+    Invariant::OnlyTruncateDiscardsPages,
     Invariant::IdleSizeIsCurrent,
 ];
 
@@ -67,6 +74,16 @@ impl System {
             && scenario.allows_exception(Exception::ExtensionOfPreviousWorker)
     }
 
+    /// Returns whether the caller of a `SETATTR` would change the kernel's size if it ran next.
+    fn has_differing_reply(&self) -> bool {
+        self.callers.iter().any(|caller| match caller.phase {
+            CallerPhase::Answered(Reply::ForcedAttributes { size, .. }) => {
+                caller.lock.is_some() && size != self.kernel.size
+            }
+            _ => false,
+        })
+    }
+
     pub(super) fn satisfies_invariant(&self, scenario: &Scenario, invariant: Invariant) -> bool {
         let (state, size, has_reader) = (&self.state, self.kernel.size, self.history.reader_count > 0);
         match invariant {
@@ -91,6 +108,15 @@ impl System {
                     } else {
                         size == self.file_size && self.is_leased
                     }
+            }
+            Invariant::PageTruncationIsRecorded => {
+                !self.has_differing_reply()
+                    || state.unapplied_reply.is_some_and(|reply| {
+                        matches!(reply.kind, ReplyKind::Forced { changes_size: true, .. })
+                    })
+            }
+            Invariant::OnlyTruncateDiscardsPages => {
+                !has_reader || self.kernel.is_unstable || !self.has_differing_reply()
             }
             Invariant::OffsetsContainAppend
             | Invariant::AppendIsInspected

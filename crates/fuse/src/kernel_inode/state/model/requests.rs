@@ -94,13 +94,24 @@ pub(super) struct Request {
     /// The version at the arrival, and after [`Phase::Freeze`] the one that the reply covers.
     version: Version,
     had_lease: bool,
+    /// Its forced reply has the kernel's size.
+    keeps_size: bool,
     write_id: u64,
 }
 
 impl Request {
     pub(super) fn new(operation: Operation, call: Call) -> Self {
         let version = Version::default();
-        Self { operation, phase: Phase::Arrive, call, size: 0, version, had_lease: false, write_id: 0 }
+        Self {
+            operation,
+            phase: Phase::Arrive,
+            call,
+            size: 0,
+            version,
+            had_lease: false,
+            keeps_size: false,
+            write_id: 0,
+        }
     }
 
     pub(super) fn has_arrived(&self) -> bool {
@@ -148,7 +159,11 @@ impl System {
         index: usize,
         mut request: Request,
     ) -> Option<()> {
-        if request.phase == Phase::Reply {
+        if request.phase == Phase::Reply && request.keeps_size && self.state.may_be_inflated() {
+            self.state.unfreeze();
+            request.phase = Phase::WaitForStableSize;
+            self.callers[index].phase = CallerPhase::Waiting(request);
+        } else if request.phase == Phase::Reply {
             let reply = self.complete_request(&request)?;
             self.callers[index].phase = CallerPhase::Answered(reply);
             self.record_event(scenario, Event::Reply(index));
@@ -241,12 +256,12 @@ impl System {
                 if version != request.version || self.state.has_lease() && !request.had_lease {
                     Phase::RepeatQuery { version, stable_size }
                 } else {
-                    self.choose_forced_size(request, version, stable_size)
+                    Self::choose_forced_size(request, version, stable_size)
                 }
             }
             (Phase::RepeatQuery { version, stable_size }, _) => {
                 request.size = self.file_size;
-                self.choose_forced_size(request, version, stable_size)
+                Self::choose_forced_size(request, version, stable_size)
             }
             (Phase::FindOldSize, _) => match self.state.get_exact_size() {
                 Some(old_size) => self.choose_truncate_raise(old_size, size),
@@ -294,15 +309,11 @@ impl System {
     }
 
     fn choose_forced_size(
-        &mut self,
         request: &mut Request,
         version: Version,
         stable_size: Option<(u64, Version)>,
     ) -> Phase {
-        if stable_size.is_some() && self.state.may_be_inflated() {
-            self.state.unfreeze();
-            return Phase::WaitForStableSize;
-        }
+        request.keeps_size = stable_size.is_some();
         (request.size, request.version) = stable_size.unwrap_or((request.size, version));
         if request.operation == Operation::Chmod { Phase::Reply } else { Phase::FindOldSize }
     }

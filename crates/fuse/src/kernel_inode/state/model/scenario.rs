@@ -80,6 +80,8 @@ pub(super) enum Defect {
     SkipInflationDisplacement,
     /// A write that seems to be an overwrite waits for no measurement.
     SkipMeasurement,
+    /// A lost lease inflates the size whatever reply is unapplied.
+    InflateBeforeForcedReply,
 }
 
 /// A case in which the product is known to violate an invariant.

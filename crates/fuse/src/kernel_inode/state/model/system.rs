@@ -214,9 +214,16 @@ impl System {
         let is_exempt = self.update == UpdatePhase::SendInflation
             && scenario.allows_exception(Exception::LeaseLossDuringInflation);
         (self.is_leased && !self.state.is_seeking() && !is_exempt).then_some(())?;
+        // `KernelInode::poll_marker`.
+        if self.state.forbids_inflation() {
+            self.state.record_marker(Some(self.kernel.marker));
+        }
+        let hidden_reply =
+            self.state.unapplied_reply.take_if(|_| scenario.has_defect(Defect::InflateBeforeForcedReply));
         if self.state.begin_unleased_period(false, get_fixed_time()) {
             self.inflate_size(scenario);
         }
+        self.state.unapplied_reply = self.state.unapplied_reply.or(hidden_reply);
         self.state.record_recall(true);
         self.release_lease();
         Some(())

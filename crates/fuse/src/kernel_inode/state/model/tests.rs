@@ -232,6 +232,16 @@ fn preempted_chmod_lowers_the_size_after_a_recall() {
 }
 
 #[test]
+fn long_preempted_chmod_discards_stores() {
+    let create_lost =
+        |call| create_scenario(TRUE_SIZE_HANDLES, &[&[call]], &[REMOTE_WRITE]).with_fault(Fault::LeaseLoss);
+    let defect = Defect::InflateBeforeForcedReply;
+    assert_defect_is_found(&create_lost(Chmod), defect, Invariant::OnlyTruncateDiscardsPages);
+    let truncate = Syscall::Truncate { size: INITIAL_SIZE };
+    assert_defect_is_found(&create_lost(truncate), defect, Invariant::PageTruncationIsRecorded);
+}
+
+#[test]
 fn a_forced_reply_outlives_its_worker() {
     let scenario = create_scenario(TRUE_SIZE_HANDLES, &[&[Chmod]], &[REMOTE_WRITE])
         .with_fault(Fault::WorkerReplacement)
@@ -319,6 +329,11 @@ fn a_measurement_can_span_a_refresh_and_an_inflation() {
 #[test]
 fn a_remote_extension_between_two_truncates_raises_the_size() {
     assert_safe(create_scenario(TRUE_SIZE_HANDLES, &[&[TRUNCATE, ALLOCATE]], &[REMOTE_WRITE]));
+}
+
+#[test]
+fn chmod_waits_for_a_raise_that_has_outlasted_its_update() {
+    assert_safe(create_scenario(TRUE_SIZE_HANDLES, &[&[TRUNCATE, Chmod]], &[REMOTE_WRITE]));
 }
 
 #[test]

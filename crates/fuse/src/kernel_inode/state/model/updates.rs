@@ -73,7 +73,9 @@ impl System {
         use UpdatePhase::*;
         let now = get_fixed_time();
         self.update = match self.update {
-            Idle => self.state.has_steps().then(|| self.begin_step(now))?,
+            Idle => {
+                (self.state.has_steps() || self.state.step_raise_size > 0).then(|| self.begin_step(now))?
+            }
             AcquireLease if !self.state.has_handles() => Idle,
             AcquireLease => {
                 self.is_leased = true;
