@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use stripefs_client::ByteChain;
 use stripefs_layout::{intersect_ranges, subtract_ranges};
 use stripefs_protocol::page_lease::WHOLE_FILE;
 use stripefs_protocol::timing::LOST_LEASE_TIMEOUT;
@@ -14,6 +15,7 @@ use tokio::sync::Semaphore;
 use super::KernelInode;
 use super::connection::is_inode_absent;
 use super::last_page::REFRESH_POLL_INTERVAL;
+use super::page_copies::get_last_serial_number;
 use super::pages::ListedRange;
 use super::state::{CacheState, PARK_TIMEOUT};
 use super::updates::FAILURE_INTERVAL;
@@ -106,6 +108,34 @@ impl KernelInode {
         if self.run_unless_queue_is_full(self.invalidate_pages(range.clone())).await.is_none() {
             let inode = self.clone();
             tokio::spawn(async move { inode.invalidate_pages(range).await });
+        }
+    }
+
+    /// Precedes the reply to a direct read of `data`, which can have another mount's change before its recall arrives.
+    /// A later store of a stale page's own value would not differ from its copy, and so would never be written.
+    pub(crate) async fn invalidate_stale_pages(&self, offset: u64, data: &ByteChain) {
+        let (stale_ranges, serial_number) = {
+            let pages = self.pages.lock();
+            if !pages.has_writable_mapping() {
+                return;
+            }
+            let (mut stale_ranges, mut end) = (Vec::new(), offset);
+            for buffer in data.list_buffers() {
+                stale_ranges.extend(pages.copies.list_differing_pages(end, buffer));
+                end += buffer.len() as u64;
+            }
+            // A running page read may have fetched its data before that change.
+            let running_reads =
+                pages.locked_ranges.iter().map(|locked| intersect_ranges(locked, &(offset..end)));
+            stale_ranges.extend(running_reads.filter(|range| !range.is_empty()));
+            (stale_ranges, get_last_serial_number())
+        };
+        // Boxed to keep the future of a read small.
+        if !stale_ranges.is_empty()
+            && Box::pin(self.run_unless_queue_is_full(self.invalidate_ranges(&stale_ranges))).await.is_some()
+        {
+            let copies = &mut self.pages.lock().copies;
+            stale_ranges.into_iter().for_each(|range| copies.record_dropped_pages(range, serial_number));
         }
     }
 

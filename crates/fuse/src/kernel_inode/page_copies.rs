@@ -11,6 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use stripefs_client::{Bytes, FileId, PageAge, PageOrigin};
 use stripefs_handover::{Persistent, Record, RecordKind, Store};
+use stripefs_layout::intersect_ranges;
 use stripefs_protocol::timing::PAGE_LEASE_DURATION;
 
 /// The number of copies in this process.
@@ -45,6 +46,14 @@ struct Entry {
     loss_count: Option<u64>,
     /// The result of [`get_boot_time`] at the fill, or `None` if a predecessor has filled the page.
     fill_time: Option<Duration>,
+    /// The kernel has dropped the page since `serial_number`.
+    is_dropped: bool,
+}
+
+impl Entry {
+    fn new(record: Record<PageCopy>, serial_number: u64) -> Self {
+        Self { record, serial_number, loss_count: None, fill_time: None, is_dropped: false }
+    }
 }
 
 impl Drop for Entry {
@@ -111,7 +120,7 @@ impl PageCopies {
     ) {
         LAST_SERIAL_NUMBER.fetch_max(serial_number, Ordering::Relaxed);
         if self.entries.get(&offset).is_none_or(|entry| entry.serial_number < serial_number) {
-            self.insert_entry(offset, Entry { record, serial_number, loss_count: None, fill_time: None });
+            self.insert_entry(offset, Entry::new(record, serial_number));
         }
     }
 
@@ -147,12 +156,9 @@ impl PageCopies {
             match self.entries.get_mut(&offset) {
                 Some(entry) => {
                     entry.record.update(&copy);
-                    entry.serial_number = serial_number;
+                    (entry.serial_number, entry.is_dropped) = (serial_number, false);
                 }
-                None => self.insert_entry(
-                    offset,
-                    Entry { record: store.insert(&copy), serial_number, loss_count: None, fill_time: None },
-                ),
+                None => self.insert_entry(offset, Entry::new(store.insert(&copy), serial_number)),
             }
         }
     }
@@ -184,6 +190,36 @@ impl PageCopies {
             }
         }
         PageOrigin { data: original.into(), loss_count: loss_counts.into_iter().min().flatten(), ages }
+    }
+
+    /// Returns the ranges of the pages that the kernel may have, and whose copies differ from `data` at `offset`.
+    pub(super) fn list_differing_pages(&self, offset: u64, data: &[u8]) -> Vec<Range<u64>> {
+        let (page_size, range) = (self.page_size as u64, offset..offset + data.len() as u64);
+        let mut pages = Vec::<Range<u64>>::new();
+        for (&start, entry) in self.entries.range(offset - offset % page_size..range.end) {
+            if entry.is_dropped {
+                continue;
+            }
+            let overlap = intersect_ranges(&(start..start + page_size), &range);
+            let mut copy = Vec::from(entry.record.read().data);
+            copy.resize((overlap.end - start) as usize, 0);
+            let bytes = &data[(overlap.start - offset) as usize..(overlap.end - offset) as usize];
+            if copy[(overlap.start - start) as usize..] == *bytes {
+                continue;
+            }
+            match pages.last_mut() {
+                Some(last) if last.end == start => last.end += page_size,
+                _ => pages.push(start..start + page_size),
+            }
+        }
+        pages
+    }
+
+    /// Follows an invalidation of `range` that has begun at `serial_number`.
+    pub(super) fn record_dropped_pages(&mut self, range: Range<u64>, serial_number: u64) {
+        for (_, entry) in self.entries.range_mut(range) {
+            entry.is_dropped |= entry.serial_number <= serial_number;
+        }
     }
 
     /// Returns the copy of one page from `offset` on, without its trailing zeros.
@@ -246,6 +282,17 @@ mod tests {
         assert_eq!(compare_pages(4, b"abcdef\0\0\0\0"), []);
         assert_eq!(compare_pages(4, b"AbcDEf\0!\0"), [0..1, 3..5, 7..8]);
         assert_eq!(compare_pages(0, b"\0\0\0\0abc\0"), [0..4, 7..8]);
+    }
+
+    #[test]
+    fn page_differs_from_a_read_only_in_its_range_and_until_it_is_dropped() {
+        let (store, mut copies) = create_copies();
+        assert_eq!(copies.list_differing_pages(6, b"cdef\0"), []);
+        assert_eq!(copies.list_differing_pages(2, b"??abCdef\0\0!"), [4..8, 12..16]);
+        let serial_number = get_last_serial_number();
+        copies.record_fill(&store, 8..12, &Bytes::from_static(b"ef"), None);
+        copies.record_dropped_pages(4..12, serial_number);
+        assert_eq!(copies.list_differing_pages(7, b"??????"), Vec::from_iter(Some(8..16)));
     }
 
     #[test]

@@ -94,6 +94,7 @@ impl FileSystem {
         open_file.file.wait_for_limits(data.len() as u64).await;
         if !data.is_empty() {
             open_file.inode.prepare_read_reply(location.offset + data.len() as u64).await?;
+            open_file.inode.invalidate_stale_pages(location.offset, &data).await;
             open_file.inode.fill_mapped_buffers(caller.get_thread(), transfer, &data).await?;
         }
         location.complete_transfer(&open_file, data.len() as u64).await?;

@@ -401,3 +401,27 @@ fn write_completes_while_an_mmap_of_its_process_waits_for_it() {
         child.kill_and_wait();
     });
 }
+
+/// The loads fill the page again between the recall before the write's commit and the one after it.
+#[test]
+fn store_of_the_old_value_after_a_read_of_a_running_write_is_kept() {
+    let directory = SharedDirectory::create();
+    let [local, remote] = directory.open_on_both_mounts("file");
+    remote.write_all_at(&[1; 2], 0).unwrap();
+    let mapping = Mapping::new(&local, PAGE_SIZE);
+    let pass_flag = || {
+        for round in 0..300 {
+            thread::scope(|scope| {
+                let writer = scope.spawn(|| remote.write_all_at(&[2], 0).unwrap());
+                let mut flag = [1];
+                while flag != [2] && !writer.is_finished() {
+                    local.read_exact_at(&mut flag, 0).unwrap();
+                }
+                mapping.store_byte(0, 1);
+                mapping.sync_pages();
+            });
+            assert_eq!(read_content(&remote), [1; 2], "round {round}");
+        }
+    };
+    run_beside(|| assert_eq!(mapping.load_byte(1), 1), pass_flag);
+}
