@@ -55,7 +55,7 @@ impl CacheState {
     }
 
     fn create_early_raise(&mut self, old_size: u64, size: u64, start_version: Version) -> EarlyRaise {
-        self.widen_size(size.max(self.size.min));
+        self.widen_max_size(size);
         EarlyRaise { old_size, size, check: self.begin_size_check(size), start_version }
     }
 
@@ -83,7 +83,7 @@ impl CacheState {
             self.size = Bounds { min: self.size.min.max(end), max: self.size.max.max(end) };
         } else if end > self.size.min {
             self.excess_count += 1;
-            self.widen_size(end);
+            self.widen_max_size(end);
             self.request_update();
         }
     }
@@ -125,7 +125,8 @@ impl CacheState {
             return;
         }
         if end < INFLATED_SIZE {
-            self.repair_size(end.max(self.size.min));
+            self.widen_max_size(end);
+            self.repair_size();
         } else {
             self.record_unknown_size();
             self.repair_version = self.requested_version;

@@ -412,9 +412,9 @@ impl CacheState {
         self.record_excess();
     }
 
-    /// Records that a late reply may have given the kernel `size` after an update.
-    fn repair_size(&mut self, size: u64) {
-        self.record_overtaken_size(size);
+    /// Records that a late reply may have given the kernel a size within the bounds after an update.
+    fn repair_size(&mut self) {
+        self.mark_stale_calls();
         self.needs_refresh = true;
         self.repair_version = self.request_update();
     }
@@ -447,7 +447,15 @@ impl CacheState {
     fn widen_size(&mut self, size: u64) {
         self.excess_count += u64::from(size > self.size.max);
         self.size = self.size.include(Bounds::new(size));
-        self.include_append_offsets(self.size);
+        // An unknown size has no bounds.
+        self.include_append_offsets(if self.is_size_unknown { Bounds::new(size) } else { self.size });
+    }
+
+    /// Records that the kernel's size may rise to `end`. That gives no append a lower offset than before.
+    fn widen_max_size(&mut self, end: u64) {
+        let min_offset =
+            self.append_offsets.sizes.filter(|_| self.is_size_unknown).map_or(0, |sizes| sizes.min);
+        self.widen_size(end.max(self.size.min).max(min_offset));
     }
 
     // Attribute replies.

@@ -43,7 +43,8 @@ impl CacheState {
 
     pub(super) fn record_applied_creation(&mut self) {
         if let Some(creation) = self.creation.take().filter(|creation| creation.is_overtaken) {
-            self.repair_size(creation.size);
+            self.widen_size(creation.size);
+            self.repair_size();
         }
     }
 

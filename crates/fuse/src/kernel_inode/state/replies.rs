@@ -246,7 +246,8 @@ impl CacheState {
 
     fn record_applied_size(&mut self, reply: UnappliedReply) {
         if reply.is_overtaken {
-            self.repair_size(reply.find_pending_size().unwrap_or(self.size.min));
+            reply.find_pending_size().into_iter().for_each(|size| self.widen_size(size));
+            self.repair_size();
         } else if let Some(size) = reply.find_pending_size() {
             // A running notification may follow the reply.
             self.size = Bounds { min: size, max: size.max(self.get_raised_size()).max(self.step_raise_size) };

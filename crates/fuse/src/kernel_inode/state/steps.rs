@@ -342,9 +342,10 @@ impl CacheState {
         }
     }
 
-    /// Records that a step may have given the kernel `size` after a forced reply or a later update.
+    /// Records that a step may have raised the kernel's size to `size` after a forced reply or a later update.
     pub(crate) fn record_overtaken_step(&mut self, size: u64) {
-        self.record_overtaken_size(size);
+        self.widen_max_size(size);
+        self.mark_stale_calls();
         self.mark_overtaken_reply();
         if self
             .unapplied_reply
@@ -356,9 +357,8 @@ impl CacheState {
         self.request_update();
     }
 
-    /// Records that the kernel may have got `size` after a reply to a refresh.
-    pub(super) fn record_overtaken_size(&mut self, size: u64) {
-        self.widen_size(size);
+    /// Records that the kernel may have got another size after a reply to a refresh.
+    pub(super) fn mark_stale_calls(&mut self) {
         self.update.iter_mut().for_each(|update| update.has_stale_calls = true);
     }
 

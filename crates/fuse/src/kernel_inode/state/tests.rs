@@ -656,3 +656,24 @@ fn mappable_open_waits_for_a_chmod_that_discards_pages() {
     state.record_request(CALL.thread_id);
     assert!(!state.delays_open_reply());
 }
+
+#[test]
+fn overwrite_in_a_new_worker_adds_no_append_offset_below_the_size() {
+    let mut old_driver = Driver::open(HandleUse::Write, 8);
+    old_driver.state.record_unannounced_append();
+    old_driver.reply_to_write(8..12);
+    old_driver.state.retire_append_offsets();
+    let events: [fn(&mut Driver); 3] = [
+        |driver| driver.state.add_lock_holder(LockHolder::Other, CALL.request_id),
+        |driver| driver.reply_to_write(0..4),
+        |driver| driver.state.record_overtaken_step(4),
+    ];
+    for event in events {
+        let mut driver = Driver::new(CacheState::new(None, None), 12);
+        driver.state.restore_append_offsets(old_driver.state.get_append_record(FileId(2)).unwrap());
+        driver.state.forget_kernel_state(driver.now);
+        driver.state.add_handle(HandleUse::Write, WRITER);
+        event(&mut driver);
+        assert_eq!([0, 4, 12].map(|size| driver.state.may_be_kernel_size(size)), [false, false, true]);
+    }
+}

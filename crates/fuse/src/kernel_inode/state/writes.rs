@@ -170,7 +170,7 @@ impl CacheState {
         }
         if write.is_overtaken {
             // Only a query can tell whether the write or a truncate took effect last.
-            self.record_overtaken_step(write.range.end.max(self.size.min));
+            self.record_overtaken_step(write.range.end);
             return Some(self.requested_version);
         }
         self.record_extension(write.range.end, write.writer.get_thread_id());

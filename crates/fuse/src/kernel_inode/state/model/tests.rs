@@ -385,7 +385,8 @@ fn each_exception_is_reachable() {
         ),
         (
             Exception::ObsoleteRaise,
-            create_true(EXTENDING_TRUNCATE, REMOTE_TRUNCATE).with_fault(Fault::WorkerReplacement),
+            create_scenario(TRUE_SIZE_HANDLES, &[&[EXTENDING_TRUNCATE, Stat]], &[REMOTE_TRUNCATE])
+                .with_fault(Fault::WorkerReplacement),
             SizeExcludesTruncatedBytes,
         ),
         (
