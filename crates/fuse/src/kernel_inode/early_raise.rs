@@ -52,7 +52,7 @@ impl KernelInode {
     }
 
     /// The notification sets the size, and may then wait for a page until after the reply.
-    async fn raise_beside_pages(self: Arc<Self>, raise: EarlyRaise) {
+    pub(super) async fn raise_beside_pages(self: Arc<Self>, raise: EarlyRaise) {
         let raised_range = self.list_range(|pages| &mut pages.raised_ranges, raise.old_size..u64::MAX);
         let end_raise = |has_succeeded| {
             // A read may have passed its check of `raised_ranges` just before the first call.

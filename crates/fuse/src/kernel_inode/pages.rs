@@ -287,7 +287,9 @@ impl KernelInode {
                 (state.may_be_too_large(), state.get_excess_count())
             });
             let is_short = data.len() < length;
-            if !is_too_large || release.covers_read(is_short.then_some(end), excess_count) {
+            let is_released = release.covers_read(is_short.then_some(end), excess_count)
+                && (data.is_empty() || !self.state.lock().would_omit_stores(release, end));
+            if !is_too_large || is_released {
                 // Linux 7.3 waits for the last page before it applies the extension, so this read cannot wait for that.
                 if is_short && end < extension_end.min(self.state.lock().get_overtaken_extension_end()) {
                     check_short_read(caller, range, data.len()).await?;

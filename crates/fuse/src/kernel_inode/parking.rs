@@ -27,7 +27,8 @@ impl KernelInode {
         data_length: usize,
         park_time: Instant,
     ) -> Result<Release> {
-        let end = Some(range.start + data_length as u64).filter(|end| *end < range.end);
+        let data_end = range.start + data_length as u64;
+        let end = Some(data_end).filter(|end| *end < range.end);
         let _parked_range = self.park_range(range);
         let mut delay = FIRST_POLL_DELAY;
         loop {
@@ -45,8 +46,14 @@ impl KernelInode {
             let cached_size = self.query_cached_size().await;
             let (file_size, _) = self.query_file_size().await?;
             let measurement = SizeMeasurement { cached_size, file_size, excess_count };
-            if let Some(release) = self.state.lock().find_release(measurement, park_time, Instant::now()) {
+            let (mut state, data_end) = (self.state.lock(), data_end.min(file_size));
+            let Some(release) = state.find_release(measurement, park_time, Instant::now()) else { continue };
+            if data_length == 0 || !state.would_omit_stores(release, data_end) {
                 return Ok(release);
+            }
+            if let Some(raise) = state.begin_read_raise(measurement, data_end) {
+                // Its notification may wait for this read's page.
+                tokio::spawn(self.clone().raise_beside_pages(raise));
             }
         }
     }

@@ -49,7 +49,7 @@ impl CacheState {
         Some(self.create_early_raise(self.size.min, size, start_version))
     }
 
-    /// Precedes the reply to a truncate that finds `old_size` in the kernel.
+    /// Precedes the reply to a truncate or a page read that finds `old_size` in the kernel.
     pub(crate) fn begin_truncate_raise(&mut self, old_size: u64, size: u64) -> EarlyRaise {
         self.create_early_raise(old_size, size, self.requested_version)
     }

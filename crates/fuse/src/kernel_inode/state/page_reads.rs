@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use super::{CacheState, LOCK_TIMEOUT, PARK_TIMEOUT, ReplyKind};
+use super::{CacheState, EarlyRaise, LOCK_TIMEOUT, PARK_TIMEOUT, ReplyKind};
 
 /// Why a parked read continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -119,6 +119,27 @@ impl CacheState {
         }
         (self.find_blocking_size_change()?.max(park_time) + PARK_TIMEOUT <= now)
             .then_some(Release::BlockedCaller)
+    }
+
+    /// Returns whether a read whose data ends at `end` must wait for a raise despite `release`. While the size is
+    /// unknown, the kernel can lack an extension that has returned, and would omit the stores to it from a write-back.
+    pub(crate) fn would_omit_stores(&self, release: Release, end: u64) -> bool {
+        matches!(release, Release::SizeWithinFile { cached_size, .. } if cached_size < end)
+            && self.users.mappable_count > 0
+            && self.may_be_inflated()
+            // Those callers wait for the page, and the size cannot rise before their return.
+            && !self.may_truncate_pages()
+            && !self.has_truncation_before(end)
+    }
+
+    /// Returns the raise for such a read. The update may be unable to perform it, or be waiting for that page.
+    pub(crate) fn begin_read_raise(&mut self, measurement: SizeMeasurement, end: u64) -> Option<EarlyRaise> {
+        let SizeMeasurement { cached_size, excess_count, .. } = measurement;
+        let can_raise = excess_count == self.excess_count
+            && self.get_raised_size() < end
+            && !self.is_frozen
+            && !self.awaits_marker();
+        cached_size.filter(|_| can_raise).map(|old_size| self.begin_truncate_raise(old_size, end))
     }
 
     /// Returns whether a write-back may have the kernel's zeros after `offset`, which a fill has found exposed.

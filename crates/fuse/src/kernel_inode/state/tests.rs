@@ -677,3 +677,23 @@ fn overwrite_in_a_new_worker_adds_no_append_offset_below_the_size() {
         assert_eq!([0, 4, 12].map(|size| driver.state.may_be_kernel_size(size)), [false, false, true]);
     }
 }
+
+#[test]
+fn page_read_of_a_new_worker_raises_a_size_that_would_omit_its_stores() {
+    let (mut state, now) = (CacheState::new(None, None), Instant::now());
+    state.forget_kernel_state(now);
+    state.add_handle(HandleUse::Write, WRITER);
+    let measurement =
+        SizeMeasurement { file_size: 8, cached_size: Some(4), excess_count: state.get_excess_count() };
+    let release = state.find_release(measurement, now, now).unwrap();
+    assert!(!state.would_omit_stores(release, 8));
+    state.add_mappable_handle();
+    assert_eq!([4, 8].map(|end| state.would_omit_stores(release, end)), [false, true]);
+    let mut chmod_state = state.clone();
+    chmod_state.record_forced_reply((0, PERMISSIONS), state.get_version(), CALL, now);
+    assert_eq!(chmod_state.begin_read_raise(measurement, 8), None);
+    assert_eq!(
+        state.begin_read_raise(measurement, 8).map(|raise| (raise.old_size, raise.size)),
+        Some((4, 8))
+    );
+}
