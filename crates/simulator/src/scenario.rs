@@ -14,8 +14,8 @@ use stripefs_protocol::metadata::{
 use crate::administration::Administrator;
 use crate::administration::import::ImportRound;
 use crate::checks::{
-    check_convergence, check_damaged_release, check_file_times, check_history, check_outage_status,
-    monitor_fragments,
+    apply_access_time_reset, check_convergence, check_damaged_release, check_file_times, check_history,
+    check_outage_status, monitor_fragments,
 };
 use crate::cluster::Cluster;
 use crate::faults::{Fault, FaultInjector};
@@ -301,6 +301,7 @@ impl Scenario {
         })
         .await?;
         let file = file.id;
+        let start_time = self.cluster.get_leader_time();
         let before = self.fetch_idle_attributes(file).await?;
         if self.cluster.get_random().draw_bool(0.5) {
             self.require_success("a migration to be queued", administrator.start_migration(file)).await?;
@@ -309,10 +310,7 @@ impl Scenario {
         }
         self.wait_for_migrations(administrator).await?;
         let after = self.require_success("a stat", self.client.get_attributes(file)).await?;
-        // After a step back of the clock, the open above replaces an access time in the future, in the background.
-        let is_corrected = after.access_time < before.access_time && after.change_time < before.access_time;
-        let access_time = if is_corrected { after.access_time } else { before.access_time };
-        if (Attributes { access_time, ..before.clone() }) != after {
+        if apply_access_time_reset(&before, &after, start_time..self.cluster.get_leader_time()) != after {
             return Err(Violation::AttributesChanged(format!("from {before:?} to {after:?}")));
         }
         self.require_success("reads and writes", self.workload.access_files(&self.client)).await
@@ -321,6 +319,7 @@ impl Scenario {
     /// Checks that archive, release and restore change nothing that `stat` or `read` reports.
     async fn check_idle_release(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
         let file = self.workload.choose_file().id;
+        let start_time = self.cluster.get_leader_time();
         let before = self.fetch_idle_attributes(file).await?;
         for action in [ArchiveAction::Archive, ArchiveAction::Release] {
             self.require_success("a job to be queued", administrator.queue_archive_action(file, action))
@@ -334,7 +333,8 @@ impl Scenario {
             stored_bytes: attributes.stored_bytes.min(attributes.size),
             ..attributes.clone()
         };
-        if clamp(&before) != clamp(&after) {
+        let expected = apply_access_time_reset(&before, &after, start_time..self.cluster.get_leader_time());
+        if clamp(&expected) != clamp(&after) {
             return Err(Violation::AttributesChanged(format!("from {before:?} to {after:?} by a release")));
         }
         self.require_success("reads and writes", self.workload.access_files(&self.client)).await

@@ -15,7 +15,7 @@ pub(crate) use convergence::check_convergence;
 pub(crate) use fragments::monitor_fragments;
 pub(crate) use release::check_damaged_release;
 pub(crate) use status::check_outage_status;
-pub(crate) use times::check_file_times;
+pub(crate) use times::{apply_access_time_reset, check_file_times};
 
 use stripefs_layout::FileId;
 

@@ -1,9 +1,11 @@
 //! Checks that every change of a file changes its times, while wall clocks step and skewed replicas take over.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use stripefs_client::{
-    AccessMode, AttributeChanges, Client, Error, File, FileId, StripeCount, Striping, Timestamp, WaitPolicy,
+    AccessMode, AttributeChanges, Attributes, Client, Error, File, FileId, StripeCount, Striping, Timestamp,
+    WaitPolicy,
 };
 
 use crate::Violation;
@@ -40,6 +42,31 @@ fn check_time(name: &str, old: Timestamp, new: Timestamp, bounds: Bounds) -> Res
     )))
 }
 
+/// Returns `old` with the access time of `new`, if the leader has reset one in the future to the cluster clock's time. It does
+/// so in the background after an open. `wall_times` has the leader's wall time before `old` and after `new`.
+pub(crate) fn apply_access_time_reset(
+    old: &Attributes,
+    new: &Attributes,
+    wall_times: Range<Timestamp>,
+) -> Attributes {
+    let is_reset = is_access_time_reset(old.access_time, new.access_time, wall_times);
+    Attributes { access_time: if is_reset { new.access_time } else { old.access_time }, ..old.clone() }
+}
+
+fn is_access_time_reset(old: Timestamp, new: Timestamp, wall_times: Range<Timestamp>) -> bool {
+    new < old && wall_times.start <= new + RESOLUTION && new <= wall_times.end + MAX_OFFSET
+}
+
+impl Cluster {
+    pub fn get_leader(&self) -> Host {
+        Host::Metadata(self.consensus.get_leader_index().unwrap_or_default())
+    }
+
+    pub fn get_leader_time(&self) -> Timestamp {
+        self.get_process(self.get_leader()).get_runtime().get_wall_time()
+    }
+}
+
 struct TimeCheck<'a> {
     cluster: &'a Cluster,
     clients: Vec<Client>,
@@ -63,23 +90,15 @@ pub(crate) async fn check_file_times(cluster: &Cluster, observer: &Client) -> Re
 }
 
 impl TimeCheck<'_> {
-    fn get_leader(&self) -> Host {
-        Host::Metadata(self.cluster.consensus.get_leader_index().unwrap_or_default())
-    }
-
-    fn get_leader_time(&self) -> Timestamp {
-        self.cluster.get_process(self.get_leader()).get_runtime().get_wall_time()
-    }
-
     async fn run_changes(&self, observer: &Client) -> Result<Result<(), Violation>, Error> {
         let (cluster, random) = (self.cluster, self.cluster.get_random());
         let mut handles: [Option<File>; 2] = Default::default();
         let mut old = observer.get_attributes(self.file).await?;
-        let mut may_step_back = old.change_time > self.get_leader_time() + MONOTONIC_OFFSET;
+        let mut may_step_back = old.change_time > cluster.get_leader_time() + MONOTONIC_OFFSET;
         // A `chmod` keeps a modification time from before a step.
         let mut has_step_since_write = false;
         for _ in 0..CHANGE_COUNT {
-            let last_time = self.get_leader_time().max(old.change_time.max(old.modification_time));
+            let last_time = cluster.get_leader_time().max(old.change_time.max(old.modification_time));
             let start_time = cluster.executor.get_time();
             self.disturb_clocks().await;
             if random.draw_bool(0.3) {
@@ -90,7 +109,7 @@ impl TimeCheck<'_> {
             let delay = *random.choose_item(&[RESOLUTION, STEP_DURATION]);
             cluster.executor.sleep(delay).await;
             may_step_back |= last_time + (cluster.executor.get_time() - start_time)
-                > self.get_leader_time() + MONOTONIC_OFFSET;
+                > cluster.get_leader_time() + MONOTONIC_OFFSET;
 
             let (index, is_write) = (random.draw_number(0..handles.len()), random.draw_bool(0.7));
             if is_write {
@@ -107,7 +126,7 @@ impl TimeCheck<'_> {
                 self.clients[index].set_attributes(&ROOT_USER, self.file, changes, false).await?;
             }
             let new = observer.get_attributes(self.file).await?;
-            let max_time = (delay == STEP_DURATION).then(|| self.get_leader_time() + MAX_OFFSET);
+            let max_time = (delay == STEP_DURATION).then(|| cluster.get_leader_time() + MAX_OFFSET);
             let bounds = Bounds { may_step_back, max_time };
             let mut result = check_time("change time", old.change_time, new.change_time, bounds);
             has_step_since_write |= may_step_back;
@@ -140,7 +159,7 @@ impl TimeCheck<'_> {
         match random.draw_number(0..4) {
             0 => cluster.get_process(Host::Client(random.draw_number(0..2))).step_wall_clock(seconds),
             1 => {
-                let time = self.get_leader_time();
+                let time = cluster.get_leader_time();
                 for process in
                     (0..cluster.metadata_count).map(|index| cluster.get_process(Host::Metadata(index)))
                 {
@@ -153,7 +172,7 @@ impl TimeCheck<'_> {
                 // The clients need a renewal from the new leader.
                 cluster.executor.sleep(Duration::from_secs(5)).await;
             }
-            _ => cluster.get_process(self.get_leader()).step_wall_clock(seconds),
+            _ => cluster.get_process(cluster.get_leader()).step_wall_clock(seconds),
         }
     }
 }
@@ -171,5 +190,22 @@ mod tests {
         };
         assert_eq!([9, 10, 11, 21].map(|seconds| is_accepted(seconds, false)), [false, false, true, false]);
         assert_eq!([9, 10, 11, 21].map(|seconds| is_accepted(seconds, true)), [true, false, true, false]);
+    }
+
+    #[test]
+    fn only_a_future_access_time_may_change_and_only_to_the_current_time() {
+        let is_accepted = |old_seconds, new_seconds| {
+            let create_time = |seconds| Timestamp { seconds, nanoseconds: 0 };
+            is_access_time_reset(
+                create_time(old_seconds),
+                create_time(new_seconds),
+                create_time(43)..create_time(45),
+            )
+        };
+        assert_eq!(
+            [0, 41, 43, 71, 439].map(|seconds| is_accepted(438, seconds)),
+            [false, false, true, false, false]
+        );
+        assert_eq!([30, 43].map(|seconds| is_accepted(40, seconds)), [false, false]);
     }
 }
