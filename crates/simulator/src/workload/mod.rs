@@ -279,10 +279,9 @@ impl Workload {
                 weights
             });
             let (name, start) = (format!("{kind:?}"), self.cluster.executor.get_time());
-            // A mutation returns its error only after the deadline of its last attempt, when the disks may be back.
             if let Err(error) =
                 self.limit_duration(&name, file.id, self.run_call(client, &handle, file, kind)).await
-                && !(self.is_permitted_loss(&error) && start < *self.cluster.hidden_disk_end.lock())
+                && !self.is_delayed_loss(&error, kind, start)
             {
                 self.check_error(&name, file, &error, wait_policy, true);
             }
@@ -326,6 +325,15 @@ impl Workload {
                 | Error::Metadata(stripefs_protocol::metadata::MetadataError::ObjectLost { .. })
         );
         is_loss && !self.is_single_fault.load(Relaxed)
+    }
+
+    /// A mutation returns its error only after the deadline of its last attempt, when the disks may be back.
+    fn is_delayed_loss(&self, error: &Error, kind: CallKind, start: Time) -> bool {
+        let fault_end = *self.cluster.hidden_disk_end.lock();
+        self.is_permitted_loss(error)
+            && MUTATION_WEIGHTS.iter().any(|(mutation, _)| *mutation == kind)
+            && start < fault_end
+            && self.cluster.executor.get_time() <= fault_end + WRITE_ATTEMPT_LIFETIME
     }
 
     fn is_caused_by_hidden_disks(&self, error: &Error) -> bool {
