@@ -32,7 +32,7 @@ use crate::history::STRIPE_SIZE;
 use crate::platform::{Disk, DiskObserver, Executor, Host, Network, Process, Random};
 use crate::report::Recorder;
 use crate::space::draw_ample_capacity;
-use crate::{Defect, Options, Violation};
+use crate::{Defect, LoadOptions, Options, Violation};
 
 /// Two domains remain when one of four servers drains and another fails. Six get a code by default, and eight with
 /// two disks each get two parities.
@@ -86,16 +86,19 @@ pub(crate) struct Cluster {
     pub defect: Option<Defect>,
     pub is_overloaded: bool,
     starts_unfinalized: bool,
+    /// Replaces the random shape and timeouts with its own shape and the production defaults.
+    load: Option<LoadOptions>,
 }
 
 impl Cluster {
     /// Starts the servers of a cluster with a random shape and random timeouts.
     pub fn start(executor: &Arc<Executor>, recorder: &Arc<Recorder>, options: Options) -> Arc<Self> {
-        let Options { defect, is_overloaded, .. } = options;
+        let Options { defect, is_overloaded, load, .. } = options;
         let sweep_milliseconds = if options.sweeps_frequently { 20.0..300.0 } else { 300.0..20_000.0 };
         let random = &executor.random;
         let metadata_count = *random.choose_item(&[3, 3, 5]);
-        let storage_count = random.choose_weighted(&STORAGE_COUNT_WEIGHTS);
+        let storage_count =
+            load.map_or_else(|| random.choose_weighted(&STORAGE_COUNT_WEIGHTS), |load| load.storage_count);
         let max_lost_disk_count = if storage_count > 5 && random.draw_bool(0.35) { 2 } else { 1 };
         let tier = MemoryTier::new(executor.start_process("tier").get_runtime());
         tier.set_faults(HEALTHY_TIER);
@@ -114,14 +117,14 @@ impl Cluster {
             metadata_count,
             storage_count,
             max_lost_disk_count,
-            starts_unfinalized: random.draw_bool(0.25),
+            starts_unfinalized: load.is_none() && random.draw_bool(0.25),
             lost_disk_count: 0.into(),
             is_metadata_old: false.into(),
             hidden_disk_count: 0.into(),
             hidden_disk_end: Mutex::default(),
             has_omitted_disk: false.into(),
             has_had_full_disk: false.into(),
-            client_count: random.draw_number(2..=4),
+            client_count: load.map_or_else(|| random.draw_number(2..=4), |load| load.client_count),
             client_processes: Mutex::default(),
             clones: Mutex::default(),
             machines: Mutex::default(),
@@ -168,6 +171,7 @@ impl Cluster {
             processes: Mutex::default(),
             defect,
             is_overloaded,
+            load,
         });
         (0..metadata_count).for_each(|index| cluster.start_metadata(index));
         let disk_counts: &[_] = if storage_count >= 8 && random.draw_bool(0.5) { &[2] } else { &[1, 1, 2] };
@@ -236,7 +240,11 @@ impl Cluster {
             _ => None,
         };
         let options = MetadataOptions {
-            controller: self.controller_options.clone(),
+            controller: if self.load.is_some() {
+                ControllerOptions::default()
+            } else {
+                self.controller_options.clone()
+            },
             lease_defect,
             starts_unfinalized: self.starts_unfinalized,
             // The longest one must apply, whichever replica leads.
@@ -294,7 +302,14 @@ impl Cluster {
             final_counters: self.final_counters.lock().clone(),
             source_tree: Arc::new(self.source.clone()),
             tier_opener: TierOpener::from_tier(Arc::new(self.tier.clone())),
-            ..StorageOptions::new(name, host.get_address())
+            ..StorageOptions::new(name.clone(), host.get_address())
+        };
+        let options = match self.load {
+            Some(_) => StorageOptions {
+                page_lease_defect: options.page_lease_defect,
+                ..StorageOptions::new(name, host.get_address())
+            },
+            None => options,
         };
         let cluster = self.clone();
         process.clone().spawn_task(async move {
@@ -341,7 +356,7 @@ impl Cluster {
             list_metadata_addresses(self.metadata_count),
             options,
         );
-        if self.get_random().draw_bool(0.8) {
+        if self.load.is_some() || self.get_random().draw_bool(0.8) {
             client.enable_cache();
         }
         client
@@ -367,8 +382,11 @@ impl Cluster {
         }
     }
 
-    fn start_process(&self, host: Host) -> Arc<Process> {
+    pub fn start_process(&self, host: Host) -> Arc<Process> {
         let process = self.executor.start_process(&format!("{host:?}"));
+        if let (Some(load), Host::Metadata(_) | Host::Storage(_)) = (self.load, host) {
+            process.limit_cpu(load.get_cost_factor(host));
+        }
         self.processes.lock().insert(host, process.clone());
         process
     }

@@ -14,6 +14,7 @@
 //! | `upgrade` | The finalization of an upgrade |
 //! | `scenario` | The phases of a run |
 //! | `restore` | The phases and the model of a run that restores the metadata |
+//! | `load` | Runs with hundreds of clients, and servers of limited CPU time |
 //! | `history`, `checks` | What clients saw, and whether it is allowed |
 
 mod administration;
@@ -25,6 +26,7 @@ mod election;
 mod faults;
 mod hidden_disks;
 mod history;
+mod load;
 mod object_loss;
 mod old_state;
 mod overload;
@@ -43,6 +45,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use defect::Defect;
 pub use faults::Fault;
+pub use load::{LoadOptions, LoadScenario};
 use parking_lot::Mutex;
 pub use report::{Report, Violation};
 use stripefs_protocol::defect::INJECTED_DEFECT;
@@ -52,6 +55,8 @@ use crate::report::Recorder;
 
 /// The scenario is one future, whose frames exceed the default of 2 MiB in a release build.
 const STACK_BYTES: usize = 16 << 20;
+/// Ends a run whose tasks are busy for all of a long timeout.
+const MAX_POLLS_PER_RUN: u64 = 30_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
@@ -70,6 +75,8 @@ pub struct Options {
     pub restores_metadata: bool,
     /// Restores a backup that precedes the publication of an import, instead of the usual rounds.
     pub restores_import: bool,
+    /// Runs many clients beside servers of limited CPU time, instead of the usual rounds.
+    pub load: Option<LoadOptions>,
 }
 
 /// Runs one seed on a thread of its own.
@@ -95,12 +102,17 @@ fn run_seed_until_cancelled(seed: u64, options: Options, is_cancelled: &AtomicBo
     let result = catch_unwind(AssertUnwindSafe(|| {
         let start_scenario = if options.restores_metadata || options.restores_import {
             restore::start_scenario
+        } else if options.load.is_some() {
+            load::start_scenario
         } else {
             scenario::start_scenario
         };
         start_scenario(&executor, &recorder, options);
+        let size_factor = options.load.map_or(1, |load| (load.client_count * load.file_count).div_ceil(2000));
         executor
-            .run_until(|| recorder.is_finished() || is_cancelled.load(Ordering::Relaxed))
+            .run_until(MAX_POLLS_PER_RUN * size_factor as u64, || {
+                recorder.is_finished() || is_cancelled.load(Ordering::Relaxed)
+            })
             .map_err(|reason| Violation::NoProgress(reason.into()))
     }));
     let result = result.unwrap_or_else(|payload| {

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::{ArgGroup, Parser};
-use stripefs_simulator::{Defect, Fault, Options, run_seeds};
+use stripefs_simulator::{Defect, Fault, LoadOptions, LoadScenario, Options, run_seeds};
 
 /// Simulates a cluster under faults, and checks its guarantees. Exits with status 1 if a seed fails.
 #[derive(Parser)]
@@ -45,6 +45,12 @@ struct Arguments {
     /// Restores a backup that precedes the publication of an import, and then repeats or removes that import
     #[arg(long, conflicts_with_all = ["fault", "fill", "overload", "restore"])]
     restore_import: bool,
+    /// Runs 200 caching clients beside servers of limited CPU time
+    #[arg(long, value_name = "SCENARIO", conflicts_with_all = ["fault", "fill", "overload", "restore", "restore_import"])]
+    load: Option<LoadScenario>,
+    /// Gives --load 3,000 clients that each hold 100 files of 33 objects
+    #[arg(long, requires = "load")]
+    full_size: bool,
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
@@ -66,6 +72,10 @@ fn main() -> ExitCode {
         is_overloaded: arguments.overload,
         restores_metadata: arguments.restore,
         restores_import: arguments.restore_import,
+        load: arguments
+            .load
+            .map(LoadOptions::new)
+            .map(|load| if arguments.full_size { load.with_full_size() } else { load }),
     };
     let (start, seed_count) = (Instant::now(), seeds.end - seeds.start);
     let (mut failure_count, mut simulated_time, mut slowest_call) =

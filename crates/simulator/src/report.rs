@@ -56,6 +56,14 @@ pub enum Violation {
     UnexpectedError(String),
     #[error("a single fault stalled a call for over 5 s: {0}")]
     SlowCall(String),
+    #[error("the cost of idle files grows with their number: {0}")]
+    IdleCost(String),
+    #[error("the load stays up after its trigger has ended: {0}")]
+    PersistentLoad(String),
+    #[error("an overloaded server completes under 80% of its peak: {0}")]
+    LowThroughput(String),
+    #[error("a running server has lost its role: {0}")]
+    NeedlessFailover(String),
     #[error("no progress without faults: {0}")]
     NoProgress(String),
     #[error("the replicas do not converge: {0}")]
@@ -99,7 +107,11 @@ impl Recorder {
     }
 
     pub fn count_event(&self, category: &str, kind: impl Debug) {
-        *self.counters.lock().entry(format!("{category} {kind:?}")).or_default() += 1;
+        self.add_count(format!("{category} {kind:?}"), 1);
+    }
+
+    pub fn add_count(&self, name: String, count: u64) {
+        *self.counters.lock().entry(name).or_default() += count;
     }
 
     pub fn record_call_duration(&self, duration: Duration) {

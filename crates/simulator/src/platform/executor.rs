@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, SystemTime};
 
@@ -12,18 +12,19 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustc_hash::FxHasher;
 use stripefs_layout::{BootTime, Timestamp};
-use stripefs_protocol::timing::MAX_CLOCK_RATE_ERROR;
+use stripefs_protocol::Frame;
+use stripefs_protocol::timing::{KEEPALIVE_INTERVAL, MAX_CLOCK_RATE_ERROR, SILENCE_TIMEOUT};
 use stripefs_runtime::{Environment, Runtime};
+use tokio::sync::mpsc;
 
 use super::Random;
+use super::cpu::{BLOCKING_TASK_COST, Cpu, POLL_COST, Usage};
 
 /// The true time since the start of the run, which no node can read.
 pub(crate) type Time = Duration;
 
 /// More polls than this without an advance of time are a busy loop.
 const MAX_POLLS_PER_INSTANT: u64 = 200_000;
-/// Ends a run whose tasks are busy for all of a long timeout.
-const MAX_POLLS_PER_RUN: u64 = 30_000_000;
 
 pub(crate) struct Executor {
     pub random: Random,
@@ -100,13 +101,14 @@ impl Executor {
             boot_offset: self.random.draw_duration(1.0..1e9),
             wall_offset: Mutex::new(Duration::from_secs(1_800_000_000) + self.random.draw_duration(1.0..1e5)),
             state: Mutex::default(),
+            cpu: OnceLock::new(),
         });
         self.processes.lock().push(process.clone());
         process
     }
 
     /// Runs tasks until `is_finished` returns true. Fails if they spin or all wait forever.
-    pub fn run_until(&self, is_finished: impl Fn() -> bool) -> Result<(), &'static str> {
+    pub fn run_until(&self, max_poll_count: u64, is_finished: impl Fn() -> bool) -> Result<(), &'static str> {
         let (mut poll_count, mut total_poll_count) = (0, 0);
         while !is_finished() {
             if let Some(task) = self.take_runnable_task() {
@@ -115,7 +117,7 @@ impl Executor {
                     return Err("tasks keep running while no time passes");
                 }
                 total_poll_count += 1;
-                if total_poll_count > MAX_POLLS_PER_RUN {
+                if total_poll_count > max_poll_count {
                     return Err("the run exceeds its limit of task polls");
                 }
                 self.poll_task(task);
@@ -153,6 +155,13 @@ impl Executor {
         if let Some(suspended) = &mut process.state.lock().suspended_tasks {
             return suspended.push(task);
         }
+        match process.cpu.get() {
+            Some((_, run_queue)) => drop(run_queue.send((self.get_time(), task))),
+            None => self.run_task(&process, task),
+        }
+    }
+
+    fn run_task(&self, process: &Process, task: Arc<Task>) {
         let Some(mut future) = task.future.lock().take() else { return };
         self.update_digest((task.id, self.now_nanoseconds.load(Relaxed)));
         task.is_scheduled.store(false, Relaxed);
@@ -200,7 +209,12 @@ pub(crate) struct Process {
     boot_offset: Duration,
     wall_offset: Mutex<Duration>,
     state: Mutex<ProcessState>,
+    /// Without it, tasks take no time.
+    cpu: OnceLock<(Cpu, RunQueue)>,
 }
+
+/// The tasks that wait for a CPU, each with the time of its wake-up.
+type RunQueue = mpsc::UnboundedSender<(Time, Arc<Task>)>;
 
 #[derive(Default)]
 struct ProcessState {
@@ -217,6 +231,42 @@ impl Process {
 
     pub fn spawn_task(&self, future: impl Future<Output = ()> + Send + 'static) {
         self.spawn(Box::pin(future));
+    }
+
+    /// Makes the tasks of this process run one after another, each for the time that it is charged.
+    pub fn limit_cpu(self: &Arc<Self>, cost_factor: u32) {
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        self.cpu.get_or_init(|| (Cpu { cost_factor, state: Mutex::default() }, sender));
+        let process = self.clone();
+        self.executor.start_process("scheduler").spawn_task(async move {
+            let (executor, cpu) = (&process.executor, process.get_cpu().expect("the CPU was set above"));
+            while let Some((wake_time, task)) = receiver.recv().await {
+                cpu.state.lock().queue_delay = executor.get_time() - wake_time;
+                cpu.charge_time(POLL_COST);
+                executor.run_task(&process, task);
+                let busy_time = std::mem::take(&mut cpu.state.lock().pending_time);
+                executor.sleep(busy_time).await;
+                cpu.state.lock().queue_delay = Duration::ZERO;
+            }
+        });
+    }
+
+    pub(super) fn get_cpu(&self) -> Option<&Cpu> {
+        self.cpu.get().map(|(cpu, _)| cpu)
+    }
+
+    pub(super) fn charge_message(&self, frame: &Frame) {
+        self.get_cpu().inspect(|cpu| cpu.charge_message(frame));
+    }
+
+    pub fn get_usage(&self) -> Usage {
+        self.get_cpu().map(|cpu| cpu.state.lock().usage).unwrap_or_default()
+    }
+
+    /// Returns whether its keepalives, which wait for the CPU like any task, are in time.
+    pub(super) fn sends_keepalives(&self) -> bool {
+        let is_on_time = |cpu: &Cpu| KEEPALIVE_INTERVAL + cpu.state.lock().queue_delay < SILENCE_TIMEOUT;
+        self.is_running() && self.get_cpu().is_none_or(is_on_time)
     }
 
     pub fn has_crashed(&self) -> bool {
@@ -265,6 +315,10 @@ impl Environment for Process {
         (SystemTime::UNIX_EPOCH + *self.wall_offset.lock() + self.get_local_time()).into()
     }
 
+    fn get_cpu_time(&self) -> Duration {
+        self.get_usage().cpu_time
+    }
+
     fn get_random(&self) -> u64 {
         self.executor.random.draw_number(0..=u64::MAX)
     }
@@ -287,6 +341,17 @@ impl Environment for Process {
     }
 
     fn spawn_blocking(&self, task: Box<dyn FnOnce() + Send>) {
+        if self.get_cpu().is_some() {
+            let process = self.this.clone();
+            return self.spawn_task(async move {
+                process
+                    .upgrade()
+                    .as_deref()
+                    .and_then(Self::get_cpu)
+                    .inspect(|cpu| cpu.charge_time(BLOCKING_TASK_COST));
+                task();
+            });
+        }
         let delay = self.executor.sleep(self.executor.random.draw_duration(0.01..10.0));
         self.spawn_task(async move {
             delay.await;

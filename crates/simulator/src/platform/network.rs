@@ -18,6 +18,7 @@ use stripefs_rpc::{Lane, Peer, Responder, Role, RpcError, Service, Transport};
 use tokio::sync::mpsc;
 
 use super::link::{Direction, HostLink, LinkDelay};
+use super::listener::{Connections, Delivery, Listener};
 use super::trace::{describe_message, describe_reply, describe_request};
 use super::{DiskObserver, Executor, Process, Time};
 
@@ -42,7 +43,7 @@ impl Host {
             Self::Client(index) => (3, index),
             Self::Administrator => (4, 0),
         };
-        ([127, 0, group, index as u8], 1).into()
+        ([127, (index >> 8) as u8, group, index as u8], 1).into()
     }
 
     fn from_address(address: SocketAddr) -> Self {
@@ -59,7 +60,7 @@ impl Host {
         }
     }
 
-    fn get_role(self) -> Role {
+    pub(super) fn get_role(self) -> Role {
         match self {
             Self::Metadata(_) | Self::Storage(_) => Role::Server,
             Self::Client(_) => Role::Client,
@@ -74,14 +75,6 @@ pub(crate) struct PacketFaults {
     pub loss: f64,
     pub duplication: f64,
     pub delay: f64,
-}
-
-type Delivery = Box<dyn FnOnce(Arc<dyn Service>) + Send>;
-
-#[derive(Clone)]
-struct Listener {
-    process: Arc<Process>,
-    inbox: mpsc::UnboundedSender<Delivery>,
 }
 
 #[derive(Default)]
@@ -135,19 +128,18 @@ impl Network {
     pub fn create_transport(self: &Arc<Self>, host: Host, process: &Arc<Process>) -> Arc<dyn Transport> {
         let peer =
             Peer { role: host.get_role(), name: format!("{host:?}").into(), address: host.get_address() };
-        Arc::new(Endpoint { network: self.clone(), host, peer, process: process.clone() })
+        Arc::new(Endpoint {
+            network: self.clone(),
+            host,
+            peer,
+            process: process.clone(),
+            connections: Connections::default(),
+        })
     }
 
     /// Passes the frames for `host` to `service` until `process` crashes.
     pub fn start_listener(&self, host: Host, process: &Arc<Process>, service: Arc<dyn Service>) {
-        let (inbox, mut receiver) = mpsc::unbounded_channel::<Delivery>();
-        let _previous =
-            self.state.lock().listeners.insert(host, Listener { process: process.clone(), inbox });
-        process.spawn_task(async move {
-            while let Some(delivery) = receiver.recv().await {
-                delivery(service.clone());
-            }
-        });
+        let _previous = self.state.lock().listeners.insert(host, Listener::start(process, service));
     }
 
     pub fn set_packet_faults(&self, faults: PacketFaults) {
@@ -272,6 +264,7 @@ struct Endpoint {
     host: Host,
     peer: Peer,
     process: Arc<Process>,
+    connections: Connections,
 }
 
 /// What the caller's side learns about a call.
@@ -314,6 +307,7 @@ struct PendingCall {
 
 impl PendingCall {
     fn send_reply(mut self, reply: Frame) {
+        self.process.charge_message(&reply);
         self.reply = Some(reply);
     }
 }
@@ -357,6 +351,7 @@ impl Transport for Endpoint {
         let timeout = SILENCE_TIMEOUT + if lane == Lane::Poll { POLL_QUIET_DURATION } else { Duration::ZERO };
         let route @ (caller, server, lane) = self.get_route(address, lane);
         self.network.executor.update_digest(&request.header);
+        self.process.charge_message(&request);
         if matches!(server, Host::Storage(_))
             && !matches!(caller, Host::Storage(_) | Host::Metadata(_))
             && let Ok(StorageRequest::PutFragment(call)) = request.clone().decode()
@@ -365,7 +360,14 @@ impl Transport for Endpoint {
         }
         let (events, receiver) = mpsc::unbounded_channel();
         let path = ReturnPath { network: self.network.clone(), route: (server, caller, lane), events };
-        let reply = Box::pin(wait_for_reply(path.clone(), self.process.clone(), receiver, timeout));
+        let connections = self.connections.clone();
+        let reply = Box::pin(wait_for_reply(
+            path.clone(),
+            self.process.clone(),
+            connections.clone(),
+            receiver,
+            timeout,
+        ));
         let link_delay = self.network.queue_on_links(route, Some(&request));
         if !(link_delay.get_total() + self.network.get_uplink_delay(route)).is_zero()
             && let Some(listener) = self.network.find_listener(server)
@@ -386,16 +388,19 @@ impl Transport for Endpoint {
                     }));
                 }
                 None => path.send_result(Err(path.create_reset_error())),
-                Some(Listener { process, inbox }) => {
+                Some(listener) => {
+                    let process = listener.process.clone();
                     let _ = path.events.send(CallEvent::Accepted(process.clone()));
-                    let _ = inbox.send(Box::new(move |service| {
+                    let delivery: Delivery = Box::new(move |service| {
+                        process.charge_message(&request);
                         tracing::trace!("call from {caller:?}: {}", describe_request(server, &request));
                         let traced_request =
                             tracing::enabled!(tracing::Level::TRACE).then(|| request.clone());
                         let call = PendingCall { path, process, request: traced_request, reply: None };
                         report_transit_delay(&*service, &peer, &request, link_delay);
                         service.handle_call(&peer, request, Responder::new(|reply| call.send_reply(reply)));
-                    }));
+                    });
+                    connections.deliver_frame(route, &listener, delivery);
                 }
             }
         });
@@ -408,15 +413,20 @@ impl Transport for Endpoint {
         }
         let route @ (_, server, _) = self.get_route(address, lane);
         self.network.executor.update_digest(&message.header);
-        let (network, peer) = (self.network.clone(), self.peer.clone());
+        self.process.charge_message(&message);
+        let (network, peer, connections) =
+            (self.network.clone(), self.peer.clone(), self.connections.clone());
         let link_delay = self.network.queue_on_links(route, Some(&message));
         self.network.transmit_frame(route, link_delay, move |has_arrived| {
             if let Some(listener) = network.find_listener(server).filter(|_| has_arrived) {
-                let _ = listener.inbox.send(Box::new(move |service| {
+                let process = listener.process.clone();
+                let delivery: Delivery = Box::new(move |service| {
+                    process.charge_message(&message);
                     tracing::trace!("message from {}: {}", peer.name, describe_message(&message));
                     report_transit_delay(&*service, &peer, &message, link_delay);
                     service.handle_message(&peer, message);
-                }));
+                });
+                connections.deliver_frame(route, &listener, delivery);
             }
         });
     }
@@ -438,14 +448,17 @@ fn report_transit_delay(service: &dyn Service, peer: &Peer, frame: &Frame, delay
 async fn wait_for_reply(
     path: ReturnPath,
     process: Arc<Process>,
+    connections: Connections,
     mut events: mpsc::UnboundedReceiver<CallEvent>,
     timeout: Duration,
 ) -> Result<Frame, RpcError> {
-    let (network, (server, caller, _), runtime) = (&path.network, path.route, process.get_runtime());
+    let (network, (server, caller, lane), runtime) = (&path.network, path.route, process.get_runtime());
     let (mut server_process, mut is_lost, mut silent_tick_count) = (None, false, 0);
     while SILENCE_TIMEOUT / TICK_COUNT * silent_tick_count < timeout {
         match runtime.run_with_timeout(SILENCE_TIMEOUT / TICK_COUNT, events.recv()).await {
-            Ok(Some(CallEvent::Finished(result))) => return result,
+            Ok(Some(CallEvent::Finished(result))) => {
+                return result.inspect(|reply| process.charge_message(reply));
+            }
             Ok(Some(CallEvent::Accepted(process))) => server_process = Some(process),
             Ok(Some(CallEvent::Lost) | None) => is_lost = true,
             Err(_) => {
@@ -454,11 +467,12 @@ async fn wait_for_reply(
                 if is_connected && (has_crashed || (is_lost && network.executor.random.draw_bool(0.3))) {
                     return Err(path.create_reset_error());
                 }
-                let is_running = server_process.as_ref().is_some_and(|process| process.is_running());
+                let is_running = server_process.as_ref().is_some_and(|process| process.sends_keepalives());
                 silent_tick_count =
                     if is_connected && is_running && !is_lost { 0 } else { silent_tick_count + 1 };
             }
         }
     }
+    connections.close_connection(server, lane);
     Err(RpcError::ConnectionLost { address: server.get_address(), reason: "the peer is silent".into() })
 }
