@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stripefs_layout::ArchiveCopyId;
-use stripefs_protocol::archive::{ArchiveCopy, ChunkRun};
+use stripefs_protocol::archive::{ArchiveCopy, ArchiveError, ChunkRun};
 
 use crate::blocks::get_stored_length;
 use crate::manifest::create_corruption_error;
@@ -28,12 +28,35 @@ impl Archive {
         Ok(chunks.clone())
     }
 
+    /// Returns the sizes of the manifest and the chunks by their keys. Unlike a read, this works in cold storage.
+    async fn list_object_sizes(&self, copy: ArchiveCopyId) -> Result<BTreeMap<String, u64>> {
+        let directory = self.get_directory(copy);
+        let entries = self.tier.list_directory(&directory).await?.into_iter();
+        Ok(entries.filter_map(|(name, size)| Some((format!("{directory}/{name}"), size?))).collect())
+    }
+
+    async fn may_have_manifest(&self, copy: ArchiveCopyId) -> Result<bool> {
+        match self.open_copy(copy).await {
+            Ok(_) | Err(ArchiveError::ColdStorage { .. }) => Ok(true),
+            Err(error @ ArchiveError::Unavailable(_)) => Err(error),
+            Err(_) => Ok(false),
+        }
+    }
+
+    /// Returns whether this archive has the manifest or a chunk of `copy`, which `mirror` lacks.
+    pub async fn has_unmirrored_part(&self, mirror: &Self, copy: ArchiveCopyId) -> Result<bool> {
+        if !mirror.may_have_manifest(copy).await? {
+            // Without any, the upload is unfinished.
+            return self.may_have_manifest(copy).await;
+        }
+        let (sizes, mirrored_sizes) =
+            (self.list_object_sizes(copy).await?, mirror.list_object_sizes(copy).await?);
+        Ok(sizes.iter().any(|(key, size)| mirrored_sizes.get(key) != Some(size)))
+    }
+
     /// Checks the manifest, and that every chunk exists with its size. It reads no chunk.
     pub async fn check_copy(&self, copy: ArchiveCopyId) -> Result<()> {
-        let (reader, directory) = (self.open_copy(copy).await?, self.get_directory(copy));
-        let entries = self.tier.list_directory(&directory).await?.into_iter();
-        let sizes: BTreeMap<_, _> =
-            entries.filter_map(|(name, size)| Some((format!("{directory}/{name}"), size?))).collect();
+        let (reader, sizes) = (self.open_copy(copy).await?, self.list_object_sizes(copy).await?);
         for chunk in reader.list_chunks(0..u64::MAX) {
             let length = chunk.get_content_length();
             if sizes.get(&chunk.key) != Some(&get_stored_length(length)) {

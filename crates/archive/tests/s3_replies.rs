@@ -4,14 +4,16 @@ use std::fs::Permissions;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
 
-use stripefs_archive::open_tier;
+use stripefs_archive::{Tier, open_tier};
 use stripefs_protocol::archive::TierLocation;
+use tempfile::TempDir;
 
 const TOKEN: &str = "session/token+";
 
-/// Returns the error of a read that the endpoint answers with `head` and `body`.
-async fn read_with_reply(head: String, body: String) -> String {
+/// Returns a tier whose endpoint answers with `head` and `body`, and the directory of its key file.
+fn open_tier_with_reply(head: String, body: String) -> (Arc<dyn Tier>, TempDir) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
@@ -32,7 +34,33 @@ async fn read_with_reply(head: String, body: String) -> String {
     let [region, bucket, prefix] = ["region", "bucket", "prefix"].map(String::from);
     let tier =
         open_tier(&TierLocation::S3WithKeyFile { endpoint, region, bucket, prefix, key_path }).unwrap();
+    (tier, directory)
+}
+
+/// Returns the error of a read that the endpoint answers with `head` and `body`.
+async fn read_with_reply(head: String, body: String) -> String {
+    let (tier, _directory) = open_tier_with_reply(head, body);
     tier.read_object("key", None).await.unwrap_err().to_string()
+}
+
+#[tokio::test]
+async fn an_incomplete_listing_with_status_200_fails() {
+    let format_listing = |elements| format!("<ListBucketResult>{elements}</ListBucketResult>");
+    for (body, expected_error) in [
+        (format_listing("<IsTruncated>false</IsTruncated>"), None),
+        (
+            format_listing("<IsTruncated>true</IsTruncated><NextMarker>key</NextMarker>"),
+            Some("ListObjectsV2"),
+        ),
+        ("<Error><Code>InternalError</Code></Error>".into(), Some("no ListBucketResult")),
+    ] {
+        let (tier, _directory) = open_tier_with_reply("200 OK".into(), body);
+        match (tier.list_directory("directory").await, expected_error) {
+            (Ok(entries), None) => assert_eq!(entries, []),
+            (Err(error), Some(expected)) => assert!(error.to_string().contains(expected), "{error}"),
+            (result, expected) => panic!("{result:?}, expected the error {expected:?}"),
+        }
+    }
 }
 
 #[tokio::test]

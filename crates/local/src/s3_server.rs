@@ -40,6 +40,8 @@ pub struct S3Faults {
     pub corruption_interval: u64,
     /// `DeleteObjects` gets status 501.
     pub lacks_bulk_delete: bool,
+    /// Each listing succeeds without an entry, as one that lags can.
+    pub has_empty_listings: bool,
 }
 
 #[derive(Default)]
@@ -91,6 +93,9 @@ async fn answer_request(
         return response.map_err(|_| "the error has no encoding");
     } else if faults.lacks_bulk_delete && request.method() == Method::POST {
         return s3s::s3_error!(NotImplemented).to_http_response().map_err(|_| "the error has no encoding");
+    }
+    if faults.has_empty_listings && request.uri().query().is_some_and(|query| query.contains("list-type=2")) {
+        return Ok(Response::new(String::from("<ListBucketResult></ListBucketResult>").into()));
     }
     let is_read = request.method() == Method::GET;
     if is_read

@@ -242,7 +242,7 @@ pub struct ProbeReplacementTier {
     pub abandoned: AbandonedCopies,
 }
 
-/// Returns those of `copies` whose manifest or chunks are missing or corrupt in `tier`, which need not be the configured one.
+/// Returns those of `copies` whose manifest or chunks are missing, corrupt or cold in `tier`, which need not be the configured one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindIncompleteCopies {
     pub tier: TierConfiguration,
@@ -252,6 +252,15 @@ pub struct FindIncompleteCopies {
 impl FindIncompleteCopies {
     /// A server checks all of them at once.
     pub const MAX_COPY_COUNT: usize = 32;
+}
+
+/// Returns the first of `copies` of which `old` has a part that `new` lacks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindOmittedCopy {
+    pub old: TierConfiguration,
+    pub new: TierConfiguration,
+    /// At most [`FindIncompleteCopies::MAX_COPY_COUNT`] are checked at once.
+    pub copies: Vec<ArchiveCopyId>,
 }
 
 /// The last `tier configure --abandon-copies`. The new location stores it, because a backup can be older.

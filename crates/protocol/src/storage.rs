@@ -10,8 +10,8 @@ use stripefs_layout::{
 };
 
 use crate::archive::{
-    AccessTier, ArchiveError, ChunkRun, FindIncompleteCopies, ListChunks, ListCopies, MapCopy,
-    ProbeReplacementTier, ProbeTier, ReadCopy, UploadChunk, UploadOutcome,
+    AccessTier, ArchiveError, ChunkRun, FindIncompleteCopies, FindOmittedCopy, ListChunks, ListCopies,
+    MapCopy, ProbeReplacementTier, ProbeTier, ReadCopy, UploadChunk, UploadOutcome,
 };
 use crate::backing::{Backing, FillObject, FillStatus, MapBacking, MapReplica};
 use crate::backup::{AccessBackups, BackupId, FindNewestBackup};
@@ -92,6 +92,8 @@ define_requests! {
         FindIncompleteCopies => Vec<ArchiveCopyId>,
         // From clients.
         FreeSurplusFragment => (),
+        // From the controller.
+        FindOmittedCopy => Option<ArchiveCopyId>,
     }
 }
 

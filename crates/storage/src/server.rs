@@ -450,6 +450,9 @@ impl Service for StorageServer {
             StorageRequest::FindIncompleteCopies(call) => {
                 archive::spawn_call(&self.node, call, responder, archive::find_incomplete_copies)
             }
+            StorageRequest::FindOmittedCopy(call) => {
+                archive::spawn_call(&self.node, call, responder, archive::find_omitted_copy)
+            }
             StorageRequest::ProbeReplacementTier(call) => {
                 archive::spawn_call(&self.node, call, responder, archive::probe_replacement_tier)
             }

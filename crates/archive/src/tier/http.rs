@@ -60,11 +60,32 @@ fn describe_redirect(response: &HttpResponse) -> String {
     )
 }
 
+/// `object_store` takes any document for a listing, and a page without a token for the last. Keys have `<` escaped.
+fn check_listing(body: &[u8]) -> Result<(), &'static str> {
+    let body = String::from_utf8_lossy(body);
+    let find_text = |tag| Some(body.split_once(tag)?.1.split('<').next()?.trim());
+    match (find_text("<IsTruncated>"), find_text("<NextContinuationToken>")) {
+        (None, _) if !body.contains("<ListBucket") => Err("the reply to a listing is no ListBucketResult"),
+        (Some("true"), None | Some("")) => {
+            Err("a truncated listing has no NextContinuationToken; the service must support ListObjectsV2")
+        }
+        _ => Ok(()),
+    }
+}
+
 #[async_trait::async_trait]
 impl HttpService for Service {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_listing =
+            request.uri().query().is_some_and(|query| query.split('&').any(|pair| pair == "list-type=2"));
         let response = self.0.call(request).await?;
-        if response.status().is_success() {
+        if response.status().is_success() && is_listing {
+            let (parts, body) = response.into_parts();
+            let body = body.bytes().await?;
+            check_listing(&body)
+                .map_err(|reason| HttpError::new(HttpErrorKind::Decode, std::io::Error::other(reason)))?;
+            return Ok(HttpResponse::from_parts(parts, body.into()));
+        } else if response.status().is_success() {
             return Ok(response);
         } else if response.status().is_redirection() {
             return Err(HttpError::new(

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use futures::{StreamExt, stream};
 use stripefs_controller_state::record::tables::{ARCHIVE_COPIES, FILES};
 use stripefs_layout::{ArchiveCopyId, FileId};
-use stripefs_protocol::archive::{FindIncompleteCopies, ProbeTier, TierConfiguration};
+use stripefs_protocol::archive::{FindIncompleteCopies, FindOmittedCopy, ProbeTier, TierConfiguration};
 use stripefs_protocol::metadata::MetadataError;
 
 use crate::Controller;
@@ -16,7 +16,7 @@ const BATCH_SIZE: usize = FindIncompleteCopies::MAX_COPY_COUNT;
 type Server = (String, SocketAddr);
 
 impl Controller {
-    /// Fails if `old` has a complete copy that `new` lacks, as a mirror does that was made before the last upload. The
+    /// Fails if `old` has any part of a copy that `new` lacks, as a mirror does that was made before the last upload. The
     /// marker proves nothing then, because it was mirrored too.
     pub(super) async fn check_moved_copies(
         &self,
@@ -58,11 +58,8 @@ impl Controller {
         new: &TierConfiguration,
         copies: Vec<ArchiveCopyId>,
     ) -> Result<Option<ArchiveCopyId>, MetadataError> {
-        let find_incomplete = async |tier: &TierConfiguration, copies| {
-            let location = tier.location.to_string();
-            self.probe_server(server, &location, FindIncompleteCopies { tier: tier.clone(), copies }).await
-        };
-        let missing = find_incomplete(new, copies).await.map_err(|error| match error {
+        let call = FindIncompleteCopies { tier: new.clone(), copies };
+        let missing = self.probe_server(server, &new.location, call).await.map_err(|error| match error {
             MetadataError::InvalidRequest(reason) if !self.get_cluster_version().is_current() => {
                 MetadataError::InvalidRequest(format!(
                     "{reason}; a move of the tier needs this release on every storage server"
@@ -73,21 +70,21 @@ impl Controller {
         if missing.is_empty() {
             return Ok(None);
         }
-        // A copy that both locations lack must not keep the others from being read.
-        let missing_in_both = find_incomplete(old, missing.clone()).await.map_err(|error| {
+        // An object that both locations lack must not keep the others from being read.
+        let call = FindOmittedCopy { old: old.clone(), new: new.clone(), copies: missing.clone() };
+        let omitted = self.probe_server(server, &old.location, call).await.map_err(|error| {
             MetadataError::InvalidRequest(format!(
                 "{} lacks copy {}, and {error}; repeat this command once that location answers, or pass \
                  --abandon-copies if it is lost",
                 new.location, missing[0]
             ))
         })?;
-        let omitted = missing.into_iter().find(|copy| !missing_in_both.contains(copy));
-        if let (None, Some((copy, file))) = (omitted, self.find_backing_copy(&missing_in_both)?) {
+        if let (None, Some((copy, file))) = (omitted, self.find_backing_copy(&missing)?) {
             // A file system that is not mounted looks like a location whose objects were moved.
             let probe = ProbeTier { tier: old.clone(), writes_marker: false };
             self.probe_server(server, &old.location, probe).await.map_err(|error| {
                 MetadataError::InvalidRequest(format!(
-                    "{} lacks copy {copy}, which released file {file} needs, and {error}; mount that location and repeat \
+                    "{} lacks or cannot read copy {copy}, which released file {file} needs, and {error}; mount that location and repeat \
                      this command, or if the copy is lost, copy {}/marker back to it",
                     new.location, old.archive
                 ))

@@ -1,7 +1,10 @@
 //! Lists the copies in the archive tier, and finds out which ones the listing can lack.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
 use futures::{StreamExt, TryStreamExt, stream};
-use stripefs_archive::{Archive, CopyReader, Manifest};
+use stripefs_archive::{Archive, COPIES_PER_GROUP, CopyReader, Manifest};
 use stripefs_consensus::{StoreError, Transaction, View};
 use stripefs_controller_state::record::archive::ArchiveCounters;
 use stripefs_controller_state::record::tables::{ARCHIVE_COPIES, FILES};
@@ -97,6 +100,35 @@ async fn describe_copy(
     )))
 }
 
+/// Fails if a copy of the backup in `range` exists, although `listed_copies` lacks it. Its file would count as deleted.
+async fn check_unlisted_copies(
+    view: &dyn View,
+    archive: &Archive,
+    range: RangeInclusive<ArchiveCopyId>,
+    listed_copies: &[ArchiveCopyId],
+) -> Result<(), ListingError> {
+    let listed_copies = BTreeSet::from_iter(listed_copies);
+    let mut after = ArchiveCopyId(range.start().0.saturating_sub(1));
+    loop {
+        let rows = ARCHIVE_COPIES.scan_rows_between(view, &after, range.end(), COPIES_PER_GROUP as usize)?;
+        let Some(&(last, _)) = rows.last() else { return Ok(()) };
+        after = last;
+        let unlisted_copies = Vec::from_iter(
+            rows.into_iter().map(|(copy, _)| copy).filter(|copy| !listed_copies.contains(copy)),
+        );
+        let check_copy = async |copy| match archive.open_copy(copy).await {
+            Err(ArchiveError::Missing { .. }) => Ok(()),
+            Err(error @ ArchiveError::Unavailable(_)) => Err(error),
+            _ => Err(ArchiveError::Unavailable(format!("its listing omits copy {copy}, which exists"))),
+        };
+        stream::iter(unlisted_copies)
+            .map(check_copy)
+            .buffered(CONCURRENT_READ_COUNT)
+            .try_collect::<()>()
+            .await?;
+    }
+}
+
 /// Returns the last copy that may be a file's newest, and has no known file. Such a copy is never deleted.
 fn store_copies(
     transaction: &mut dyn Transaction,
@@ -162,14 +194,27 @@ impl<S: StagedState> Restore<S> {
         // back. A later backup knows that it is replaced.
         let may_have_replaced_copies = self.get_tier()?.map(|tier| tier.revision) != backup_revision
             || !stripefs_controller_state::get_cluster_version(&*self.state.get_view())?.is_current();
+        let mut first_unchecked_copy = ArchiveCopyId::default();
         for group in archive.list_groups().await? {
-            let view = self.state.get_view();
-            let reads = stream::iter(archive.list_copies(group).await?)
-                .map(|id| describe_copy(&*view, archive, id, &report_warning));
+            let (view, listed_copies) = (self.state.get_view(), archive.list_copies(group).await?);
+            if let Some(&last_copy) = listed_copies.iter().max() {
+                check_unlisted_copies(&*view, archive, first_unchecked_copy..=last_copy, &listed_copies)
+                    .await?;
+                first_unchecked_copy = first_unchecked_copy.max(ArchiveCopyId(last_copy.0.saturating_add(1)));
+            }
+            let reads =
+                stream::iter(listed_copies).map(|id| describe_copy(&*view, archive, id, &report_warning));
             let copies: Vec<_> = reads.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
             let copies = copies.into_iter().flatten().collect();
             self = runtime.run_blocking(move || self.add_copies(copies, may_have_replaced_copies)).await?;
         }
+        check_unlisted_copies(
+            &*self.state.get_view(),
+            archive,
+            first_unchecked_copy..=ArchiveCopyId(u64::MAX),
+            &[],
+        )
+        .await?;
         Ok(self)
     }
 

@@ -12,8 +12,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use stripefs_archive::{COPIES_PER_GROUP, Manifest};
 use stripefs_layout::{ArchiveCopyId, MAX_FILE_SIZE, MAX_STRIPE_SIZE};
 use stripefs_protocol::archive::{
-    AccessTier, ArchiveError, ChunkRun, FindIncompleteCopies, ListChunks, ListCopies, MapCopy,
-    ProbeReplacementTier, ProbeTier, ReadCopy, TierAction, TierLocation, UploadChunk, UploadOutcome,
+    AccessTier, ArchiveError, ChunkRun, FindIncompleteCopies, FindOmittedCopy, ListChunks, ListCopies,
+    MapCopy, ProbeReplacementTier, ProbeTier, ReadCopy, TierAction, TierLocation, UploadChunk, UploadOutcome,
 };
 use stripefs_protocol::backup::{AccessBackups, BackupId, FindNewestBackup};
 use stripefs_protocol::storage::{MapResponse, StorageError};
@@ -38,6 +38,7 @@ where
         TypeId::of::<ProbeTier>(),
         TypeId::of::<ProbeReplacementTier>(),
         TypeId::of::<FindIncompleteCopies>(),
+        TypeId::of::<FindOmittedCopy>(),
     ]
     .contains(&TypeId::of::<C>());
     node.runtime.spawn(async move {
@@ -82,21 +83,37 @@ pub(crate) async fn find_incomplete_copies(
     node: Arc<Node>,
     call: FindIncompleteCopies,
 ) -> Result<Vec<ArchiveCopyId>, StorageError> {
-    let is_directory = matches!(call.tier.location, TierLocation::Directory { .. });
-    let archive = &match node.open_archive(call.tier).await {
-        // It was renamed or removed.
-        Err(_) if is_directory => return Ok(call.copies),
-        result => result?,
-    };
+    let archive = &node.open_archive(call.tier).await?;
     let checks = stream::iter(call.copies).map(|copy| async move {
         match archive.check_copy(copy).await {
-            Ok(()) | Err(ArchiveError::ColdStorage { .. }) => Ok(None),
-            Err(error @ ArchiveError::Unavailable(_)) if !archive.is_absent().await => Err(error),
+            Ok(()) => Ok(None),
+            Err(error @ ArchiveError::Unavailable(_)) => Err(error),
             Err(_) => Ok(Some(copy)),
         }
     });
     let results: Vec<_> = checks.buffered(FindIncompleteCopies::MAX_COPY_COUNT).try_collect().await?;
     Ok(results.into_iter().flatten().collect())
+}
+
+pub(crate) async fn find_omitted_copy(
+    node: Arc<Node>,
+    call: FindOmittedCopy,
+) -> Result<Option<ArchiveCopyId>, StorageError> {
+    let is_directory = matches!(call.old.location, TierLocation::Directory { .. });
+    let old = &match node.open_archive(call.old).await {
+        // It was renamed or removed.
+        Err(_) if is_directory => return Ok(None),
+        result => result?,
+    };
+    if old.is_absent().await {
+        return Ok(None);
+    }
+    let new = &node.open_archive(call.new).await?;
+    let checks = stream::iter(call.copies).map(|copy| async move {
+        Ok::<_, ArchiveError>(old.has_unmirrored_part(new, copy).await?.then_some(copy))
+    });
+    let results: Vec<_> = checks.buffered(FindIncompleteCopies::MAX_COPY_COUNT).try_collect().await?;
+    Ok(results.into_iter().flatten().next())
 }
 
 pub(crate) async fn access_tier(node: Arc<Node>, call: AccessTier) -> Result<(), StorageError> {

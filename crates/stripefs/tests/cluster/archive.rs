@@ -126,6 +126,7 @@ fn open_files_work_through_archive_release_and_restore_on_an_unreliable_s3_serve
         delay: Duration::from_millis(5),
         error_interval: 7,
         corruption_interval: 50,
+        ..S3Faults::default()
     });
     check_life_cycle(&cluster, &server.get_bucket_directory());
     assert!(other_object.exists());

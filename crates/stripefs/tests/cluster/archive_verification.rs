@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use stripefs_local::NodeName;
 use stripefs_local::s3_server::S3Server;
@@ -95,6 +96,36 @@ fn an_object_in_glacier_refuses_a_release_and_fails_a_read_with_its_cause() {
     cluster.run_command("restore mnt/0/file");
     assert_content(&file, &expected);
     wait_until("the cluster is healthy", || cluster.list_health_codes().is_empty());
+}
+
+#[test]
+fn a_mirror_in_glacier_is_accepted_only_with_all_chunks() {
+    let (cluster, [old, new]) = (TestCluster::start(2, 1), [S3Server::start(), S3Server::start()]);
+    cluster.run_command(&format!("tier configure {}", old.format_arguments()));
+    cluster.create_striped_file("file", "-c 1", 17 * MIB);
+    cluster.run_command("archive mnt/0/file");
+    cluster.run_command("release mnt/0/file");
+    let buckets = [old.get_bucket_directory(), new.get_bucket_directory()];
+    // A temporary file of the tier can vanish meanwhile.
+    let copy_bucket = || {
+        wait_until("the bucket is copied", || {
+            Command::new("cp").arg("-aT").args(&buckets).status().unwrap().success()
+        })
+    };
+    copy_bucket();
+    assert!(
+        Command::new("find")
+            .arg(&buckets[1])
+            .args(["-path", "*/0/1/1", "-delete"])
+            .status()
+            .unwrap()
+            .success()
+    );
+    new.set_cold_suffix(Some("/manifest"));
+    let configure = format!("tier configure {}", new.format_arguments());
+    assert_contains(&cluster.run_failing_command(&configure), "lacks copy");
+    copy_bucket();
+    cluster.run_command(&configure);
 }
 
 #[test]

@@ -396,6 +396,24 @@ fn a_replaced_copy_that_a_mirror_has_kept_is_not_taken_for_the_newest() {
 }
 
 #[test]
+fn a_listing_that_omits_a_copy_deletes_no_file() {
+    use stripefs_local::s3_server::{S3Faults, S3Server};
+
+    let (cluster, mut model, server) = (&TestCluster::start(2, 1), Model::default(), S3Server::start());
+    cluster.run_command(&format!("tier configure {}", server.format_arguments()));
+    model.create_file(cluster, "file", "-c 1", MIB);
+    cluster.release_files("mnt/0/file");
+    cluster.wait_for_deletions();
+    cluster.run_command("metadata backup backups");
+    cluster.prepare_restore(0..2);
+    let arguments = format!("backups --tier {}", server.format_arguments().replace(" --", " --tier-"));
+    server.set_faults(S3Faults { has_empty_listings: true, ..S3Faults::default() });
+    assert_contains(&cluster.run_failing_command(&format!("metadata restore {arguments}")), "omits copy");
+    server.set_faults(S3Faults::default());
+    model.verify_files(cluster, &cluster.restore_metadata(&arguments, 0..2, 0));
+}
+
+#[test]
 fn a_named_tier_is_used_although_no_backup_or_disk_records_it() {
     let cluster = &TestCluster::create(&ClusterOptions { server_count: 2, ..ClusterOptions::default() });
     cluster.change_configurations(|configuration| configuration.metadata.default_tier = None);

@@ -96,6 +96,22 @@ async fn an_incomplete_mirror_is_refused_while_the_old_tier_is_not_mounted() {
     fixture.configure_new_tier(false).await.unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_mirror_that_lacks_a_chunk_is_refused_although_the_old_tier_lacks_another() {
+    let (fixture, new_tier) = Fixture::start_with_two_tiers().await;
+    fixture.archive_and_release().await;
+    fixture.copy_objects(&new_tier);
+    let remove_chunk = |tier: &MemoryTier, suffix| {
+        tier.with_objects(|objects| objects.retain(|key, _| !key.ends_with(suffix)))
+    };
+    remove_chunk(&fixture.cluster.tier, "/0");
+    remove_chunk(&new_tier, "/1");
+    let error = fixture.configure_new_tier(false).await.unwrap_err();
+    assert!(error.to_string().contains("/new lacks copy"), "{error}");
+    remove_chunk(&fixture.cluster.tier, "/1");
+    fixture.configure_new_tier(false).await.unwrap();
+}
+
 /// The new location lacks the copy, and the old one is lost, between the verification and the commit.
 #[tokio::test(start_paused = true)]
 async fn a_release_verifies_its_copy_again_after_a_change_of_the_tier() {
