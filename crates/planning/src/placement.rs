@@ -108,7 +108,7 @@ impl<'a> Candidates<'a> {
         Self {
             cluster,
             placement,
-            pool: cluster.resolve_pool(&placement.pool),
+            pool: cluster.resolve_placement_pool(placement),
             required_bytes,
             includes_draining,
             includes_slow: false,

@@ -190,7 +190,7 @@ fn find_stop_blocker(
     if !list_live_groups(record).all(|group| can_decode_group(cluster, group, stopped, damage)) {
         return Some(StopBlocker::TooFewShards);
     }
-    let pool = cluster.resolve_pool(&record.get_placement().pool).clone();
+    let pool = cluster.resolve_placement_pool(&record.get_placement()).clone();
     let spare = spare_pools.entry(pool).or_insert_with_key(|pool| SpareTargets::new(cluster, pool, stopped));
     if spare.best_targets.len() < min_copies.into() {
         return Some(StopBlocker::TooFewDomains);

@@ -42,6 +42,14 @@ impl ClusterMap {
         if self.spreads.contains_key(pool) { pool } else { &None }
     }
 
+    /// Like [`Self::resolve_pool`]. A file may leave its list of servers, but not the pool that has all of them.
+    pub fn resolve_placement_pool<'a>(&'a self, placement: &'a Placement) -> &'a Option<String> {
+        let mut pools = placement.servers.iter().filter_map(|id| Some(&self.servers.get(id)?.record.pool));
+        let listed_pool =
+            pools.next().filter(|first| placement.pool.is_none() && pools.all(|pool| pool == *first));
+        self.resolve_pool(listed_pool.unwrap_or(&placement.pool))
+    }
+
     /// Returns whether the servers of `pool` that are up and not drained have `min_count` failure domains.
     pub fn has_writable_domains(&self, pool: &str, min_count: usize) -> bool {
         let mut domains = BTreeSet::new();

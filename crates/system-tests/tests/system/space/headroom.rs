@@ -164,6 +164,16 @@ async fn a_backup_leaves_a_pool_that_has_only_its_headroom_left() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_file_that_outgrows_its_list_of_servers_stays_in_their_pool() {
+    let setup = Setup::start_with_pools([16, 16, 16, 128, 128, 128], 3).await;
+    let file = setup.create_file("file", 3, &[0, 1, 2]).await;
+    let size = write_until_full(&file).await;
+    sleep_seconds(20).await;
+    assert_eq!(setup.sum_stored_bytes(3..6), 0, "{:?}", setup.list_stored_bytes());
+    assert_records(&file, size).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn overwrites_do_not_wait_again_and_again_for_small_targets_that_stay_full() {
     let setup = Setup::start([4, 4, 4, 64, 64, 64]).await;
     let file = setup.create_file("file", 1, &[3, 4, 5, 0, 1, 2]).await;
