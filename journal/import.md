@@ -40,11 +40,11 @@ Testers showed that a metadata restore makes "unpublished" reversible, and that 
 | What does a restore do with a prepared tree that has written files? | It stays prepared. A pass keeps and lists each file with objects or an archive copy. | Publishing it in the restore: the names that the source got after the backup's pass would never be imported. Moving the files to `lost+found`: every filled file would lose its name. |
 | Where is that checked? | The leader omits such names from each command, and apply refuses them again from version 6 on. | Apply alone, which protects nothing before the finalization. |
 | What if the source is gone by then? | `--publish`, which only a tree with a written file accepts. | Only refusing `--remove`, which was the first plan, and would have made those files unreachable for ever. |
-| What identifies the source? | The root's inode number, which the rows of the earlier passes already have. An empty source is refused. | The device or `f_fsid`, which differ between machines and mounts. A birth time, which NFS lacks, and the imports of 0.5.0 too. |
+| What identifies the source? | The root's inode number, which the rows of the earlier passes already have, and its birth time if there is one. An empty source is refused. | The device or `f_fsid`, which differ between machines and mounts. The birth time alone, which NFS lacks, and the imports of 0.5.0 too. |
 | What identifies a published destination? | A comparison of its names with the source, at each repetition. | The ID of its root: `rm -r DESTINATION/*` and a later change of the source keep that. Failing every repetition, which breaks the resumption after a crash. |
 | How is a path opened without links? | One `openat` with `O_NOFOLLOW` for each component. | `openat2` with a fallback, which is two implementations. Dropping `RestrictSUIDSGID`, which leaves containers broken. |
 
-The roots of two file systems of one type can have the same inode number. If another one with files is mounted at `SOURCE`, a pass imports that. It deletes no written file.
+The roots of two file systems of one type can have the same inode number. If another one with files and no birth time is mounted at `SOURCE`, a pass imports that. It deletes no written file.
 
 A file whose content changes between two passes keeps its ID from version 6 on, so a restore of the earlier backup finds its writes under its name. One with another owner, mode or
 ACL does not, because the restore would give its new bytes the old permissions.

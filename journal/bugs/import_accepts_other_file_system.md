@@ -6,6 +6,9 @@
 
 **Cause.** An import identifies its source by the root's inode number, which file systems of one type share.
 
-**Open:** no fix attempted yet. [import.md](../import.md) says why the device, `f_fsid` and the birth time were rejected.
+**Partial fix.** A pass stores the root's birth time in an attribute of the unpublished tree, and a later one refuses another. That needs no new format.
 
-**Test.** The expected-failure test `import_accepts_other_file_system`.
+**Open** for a source without birth times. [import.md](../import.md) says why the device and `f_fsid` were rejected. Requiring one unchanged name below the root would accept any
+two ext4 file systems, by their `lost+found`.
+
+**Tests.** `import::another_file_system_at_the_path_of_the_source_is_refused`, and for the remainder the expected-failure test `import_accepts_other_file_system`.

@@ -4,6 +4,7 @@
 //! whether the previous one has ended or was interrupted.
 
 mod comparison;
+mod identity;
 mod source;
 
 use std::io;
@@ -37,6 +38,10 @@ pub enum ImportError {
         "the metadata leader runs release 0.5.0, whose passes can delete written files; upgrade it, and repeat the command"
     )]
     PreviousRelease,
+    #[error(
+        "the source has another birth time, so it is not the directory that import {0} has read; mount that, or run `stripefs import --remove {0}`"
+    )]
+    OtherSource(FileId),
     #[error(transparent)]
     Cluster(#[from] Error),
 }
@@ -102,8 +107,12 @@ impl Importer {
         *self.report.lock() = PassReport::default();
         self.check_leader_release(pass).await?;
         let root = self.describe_root().await?;
+        let birth_time = root.birth_time;
+        self.check_birth_time(pass.import, birth_time).await?;
         let holder = Directory::new(self.root.clone(), pass.import, &root);
         let roots = self.send_entries(pass, &holder, vec![(TREE_NAME.into(), root)]).await?.subdirectories;
+        // The leader has now accepted the root's inode number.
+        self.store_birth_time(pass.import, birth_time).await?;
         for mut root in roots {
             root.path = self.root.clone();
             walk_directories(root, |directory| self.update_directory(pass, directory)).await?;

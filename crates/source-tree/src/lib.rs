@@ -22,6 +22,8 @@ pub use verified::{ReadError, VerifiedFile};
 pub struct Description {
     pub inode: SourceInode,
     pub access_time: Timestamp,
+    /// Some file systems have none, such as NFS.
+    pub birth_time: Option<std::time::SystemTime>,
     /// Inode numbers are unique only within one device.
     pub device: u64,
     /// A bind mount can have the device of its parent.

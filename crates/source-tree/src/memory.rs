@@ -166,7 +166,13 @@ impl State {
     fn describe_inode(&self, inode: u64) -> Description {
         let is_mount_point = self.mount_points.contains(&inode);
         let MemoryFile { inode, access_time, .. } = &self.files[&inode];
-        Description { inode: inode.clone(), access_time: *access_time, device: 0, is_mount_point }
+        Description {
+            inode: inode.clone(),
+            access_time: *access_time,
+            birth_time: None,
+            device: 0,
+            is_mount_point,
+        }
     }
 }
 

@@ -101,7 +101,13 @@ fn describe_file(file: &File) -> io::Result<Description> {
         extended_attributes: read_extended_attributes(file)?,
     };
     let access_time = create_timestamp(metadata.atime(), metadata.atime_nsec());
-    Ok(Description { inode, access_time, device: metadata.dev(), is_mount_point: is_mount_point(file)? })
+    Ok(Description {
+        inode,
+        access_time,
+        birth_time: metadata.created().ok(),
+        device: metadata.dev(),
+        is_mount_point: is_mount_point(file)?,
+    })
 }
 
 fn open_entry(directory: &File, name: &[u8], flags: OFlags) -> io::Result<File> {

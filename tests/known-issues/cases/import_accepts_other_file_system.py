@@ -1,7 +1,7 @@
-"""An import identifies its source by the root's inode number, which another file system at the same path can share.
+"""Without a birth time, an import identifies its source by the root's inode number, which another file system can share.
 
-Steps: prepare an import from a tmpfs. Mount another tmpfs with another file there, and run the last pass.
-Expected: the pass fails, or publishes the first file. --control keeps the first tmpfs.
+Steps: prepare an import from an ext4 whose small inodes have no birth time. Mount another with another file there, and run the last pass.
+Expected: the pass fails, or publishes the first file. --control keeps the first one.
 """
 
 import os
@@ -17,7 +17,9 @@ def check_import(cluster):
     os.mkdir(source)
 
     def mount_source(name):
-        run_program("mount", "-t", "tmpfs", "tmpfs", source)
+        run_program("mkfs.ext4", "-q", "-I", 128, f"{source}.{name}", "16M")
+        run_program("mount", "-o", "loop", f"{source}.{name}", source)
+        os.rmdir(f"{source}/lost+found")
         write_file(f"{source}/{name}", name.encode())
 
     mount_source("first")

@@ -156,6 +156,26 @@ fn a_file_that_changed_between_two_passes_equals_its_source() {
     }
 }
 
+#[test]
+fn another_file_system_at_the_path_of_the_source_is_refused() {
+    use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+
+    let (cluster, source) = (start_cluster(1), tempfile::tempdir().unwrap());
+    let command = format!("import {} mnt/0/new", source.path().display());
+    let mount_source = |name| {
+        mount("none", source.path(), "tmpfs", MountFlags::empty(), None).unwrap();
+        fs::write(source.path().join(name), name).unwrap();
+    };
+    mount_source("first");
+    cluster.run_command(&format!("{command} --prepare"));
+    mount_source("second");
+    assert_contains(&cluster.run_failing_command(&command), "is not the directory that import");
+    unmount(source.path(), UnmountFlags::DETACH).unwrap();
+    cluster.run_command(&command);
+    unmount(source.path(), UnmountFlags::DETACH).unwrap();
+    assert_eq!(fs::read_to_string(cluster.get_path(0, "new/first")).unwrap(), "first");
+}
+
 /// Release 0.5.0 has imported such labels.
 #[test]
 fn a_stored_security_label_is_not_listed() {
