@@ -23,6 +23,23 @@ pub(crate) fn is_object_unreachable(cluster: &ClusterMap, object: &ObjectRecord)
         .any(|write_set| !object.list_replicas(write_set).any(|member| cluster.is_reachable(member.target)))
 }
 
+/// Returns whether `object` is unreachable, or no server of its write set has been heard recently. Such servers can count
+/// as up for seconds. If their disks return rolled back, only a seal that has lasted proves that they have every write.
+fn is_object_silent(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
+    is_object_unreachable(cluster, object)
+        || (!object.write_set.is_read_only()
+            && object.list_members().all(|member| cluster.is_suspect(cluster.get_server(member.target))))
+}
+
+/// Returns whether a rewrite must not end the seal of `record` now.
+pub(crate) fn must_stay_sealed(cluster: &ClusterMap, record: &FileRecord) -> bool {
+    record.seal_state == SealState::Sealed
+        && record
+            .objects
+            .iter()
+            .any(|object| !is_object_lost(cluster, object) && is_object_silent(cluster, object))
+}
+
 /// Fails with `ObjectLost` or `Unavailable` if the barrier would wait for an object that has no reachable copy.
 pub(crate) fn check_barrier(
     cluster: &ClusterMap,
@@ -52,7 +69,7 @@ pub(crate) fn check_barrier(
     let mut objects = objects.filter(|object| !(omits_lost_objects && is_object_lost(cluster, object)));
     if let Some(object) = objects.clone().find(|object| is_object_lost(cluster, object)) {
         Err(MetadataError::ObjectLost { file, object: object.id })
-    } else if let Some(object) = objects.find(|object| is_object_unreachable(cluster, object)) {
+    } else if let Some(object) = objects.find(|object| is_object_silent(cluster, object)) {
         Err(MetadataError::Unavailable(format!("object {} has no reachable copy", object.id)))
     } else {
         Ok(())

@@ -29,6 +29,7 @@ use super::admission::{WorkKind, build_request};
 use super::fill::{CALL_DURATION, CODED_FILL_TIMEOUT, INLINE_PERIOD};
 use super::restripe::FILL_STALL_TIMEOUT;
 use super::{Backoff, CallResult, Event, Reconciler, Step};
+use crate::barrier_check::must_stay_sealed;
 use crate::routes::describe_groups;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -174,6 +175,9 @@ impl Reconciler {
         let record = step.record;
         if step.awaits_space_account() || !self.measure_objects(step) {
             return None;
+        } else if record.get_recode().is_none() && must_stay_sealed(step.cluster, record) {
+            step.is_due(step.now + POLL_INTERVAL);
+            return Some(WaitReason::Retry("an object has no reachable copy".into()));
         }
         let (sizes, seed) = ((record, &self.space.sizes), hash_pair(self.seed, id.0));
         let result = match cause {

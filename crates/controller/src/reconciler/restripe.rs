@@ -19,6 +19,7 @@ use stripefs_protocol::storage::ObjectStatus;
 
 use super::admission::{WorkKind, build_request};
 use super::{Reconciler, Step};
+use crate::barrier_check::must_stay_sealed;
 
 /// Writers wait at most this long for the seal, and then run for as long before the next try.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -176,6 +177,10 @@ impl Reconciler {
         }
         let Some((start_time, had_writers)) = state.seal else {
             if !step.is_due(state.next_try) {
+                return Ok(false);
+            }
+            if must_stay_sealed(cluster, record) {
+                step.is_due(step.now + TICK_INTERVAL);
                 return Ok(false);
             }
             let ready_time = *state.ready_time.get_or_insert(step.now);

@@ -252,7 +252,6 @@ async fn a_sealed_file_survives_on_the_rolled_back_disk_that_returns_last() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the closed file is damaged")]
 async fn a_closed_file_survives_the_rollback_of_all_disks_after_a_write_that_reached_none() {
     let mut cluster = Cluster::start_sized(2, Default::default(), |_, _| {}).await;
     let (client, _) = cluster.start_client(WaitPolicy::Forever);
@@ -266,6 +265,23 @@ async fn a_closed_file_survives_the_rollback_of_all_disks_after_a_write_that_rea
     assert!(timeout(Duration::from_secs(5), write).await.is_err());
     restart_all_servers(&mut cluster, disks).await;
     assert_eq!(read_path(&cluster, "/file").await.expect("the closed file is damaged"), create_data(1, 10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_file_survives_the_rollback_of_all_disks_after_a_request_for_a_restripe() {
+    let mut cluster = Cluster::start_sized(2, Default::default(), |_, _| {}).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = create_file(&client, "/file", [0, 1], 10).await;
+    file.close().await.unwrap();
+    sleep_seconds(60).await;
+    let disks = take_outdated_snapshots(&cluster, &client).await;
+    (1..=2).for_each(|host| cluster.stop_server(get_address(host)));
+    sleep_seconds(1).await;
+    let (administration, change) = (client.get_administration(), StripingChange::default());
+    administration.start_conversion(file.get_id(), change, select_servers([0, 1]), None).await.unwrap();
+    sleep_seconds(10).await;
+    restart_all_servers(&mut cluster, disks).await;
+    assert_eq!(read_path(&cluster, "/file").await, Some(create_data(1, 10)));
 }
 
 #[tokio::test(start_paused = true)]
