@@ -301,6 +301,7 @@ fn a_sweep_or_a_free_that_deletes_too_much_loses_fragments() {
     assert_defect_is_found(Defect::Coding(CodingDefect::FreeLiveCodeword), None, is_lost_fragment);
     assert_defect_is_found(Defect::Coding(CodingDefect::SweepSharedCodeword), None, is_lost_fragment);
     assert_defect_is_found(Defect::Coding(CodingDefect::FreeSharedCodeword), None, is_lost_fragment);
+    assert_defect_is_found(Defect::Coding(CodingDefect::FreeSurplusEarly), None, is_lost_fragment);
 }
 
 #[test]
