@@ -5,16 +5,16 @@ Each waiting call also asked the leader ten times a second. A review of the sour
 
 | Detector | Change | Before | After |
 |---|---|--:|--:|
-| A client cannot reach a live primary | The interval between role swaps doubles from 2 to 60 s. It starts over after 5 s without a report, so a later fault is not delayed. | A swap every 2 s | At most 8 in 120 s |
+| A client cannot reach a live primary | The interval between role swaps is 20 ms for each report a second, from 2 to 60 s. It starts over after 5 s without a report, so a later fault is not delayed. | A swap every 2 s | At most 6 in 36 s with 400 clients |
 | A call waits for a primary | Its reports and layout polls are a quarter of its age apart, from 0.1 to 1 s. Reports and retries have jitter. | 10 requests a second | Under 2 |
 | A mount's worker is silent for 0.8 s | One with a runnable thread stays for 10 s, unless its pages may be stale. | Thousands of replacements, with 600 mounts on five CPUs | Unit test only |
 | Shard syncs list an object | Listings have four threads of their own, instead of blocking the clients' 48 on one mutex. | Read from the source | Not measured |
 
-The first two rows are from `role_swaps_and_reports_become_rare_while_they_do_not_help`, in virtual time. The "before" of the second is from the source; with only the first change undone, the test counts 541 requests in 120 s.
+The first two rows are from `role_swaps_and_reports_become_rare_while_they_do_not_help`, in virtual time. The "before" of the second is from the source.
 
 **Why a share of the age.** An exponential back-off can double a stall, and a failover already takes up to 3 s of the 5 s. A quarter of the age bounds that cost, and needs no counter.
 
-**Cost.** Two clients that each cannot reach one of an object's two servers take turns at growing intervals. That takes two faults. A worker that spins forever is replaced after 10 s instead of 0.8 s.
+**Cost.** If hundreds of clients lose all servers, and then regain all but the primary, they can wait for the interval. That takes two faults. A worker that spins forever is replaced after 10 s instead of 0.8 s.
 
 ## A primary at many times its capacity
 
@@ -29,6 +29,9 @@ At 32 times the writers that saturate it, the primary keeps 86% of its peak, no 
 But the rule for [slow targets](slow-targets.md) avoided the busy server four times in the second row, which moves the object.
 
 ## Tried and not kept
+
+**Doubling the interval after each swap that did not help.** An independent tester (a model) cut one mount off from all servers for 36 s, and then only from the primary.
+Its write waited another 28 s, against 1.1 s before. The number of reporters tells that case from an overload, and the number of swaps does not.
 
 **The same back-off for slow servers** (in the history, as "Back off from moves of an object that do not help"). With 60 servers and a delay that followed the primary, the object moved
 6 times in 120 s instead of 8. The guess that it would visit a tenth of all servers was wrong: it returns to its standbys, whose quarantines already grow.

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::fixture::*;
 
-const OVERLOAD_DURATION: Duration = Duration::from_secs(120);
+const OVERLOAD_DURATION: Duration = Duration::from_secs(36);
 
 async fn fetch_object(client: &Client, file: &File) -> stripefs_protocol::metadata::ObjectReport {
     let Ok(StripingReport::File { mut objects, .. }) = client.get_striping(file.get_id()).await else {
@@ -22,6 +22,7 @@ async fn fetch_object(client: &Client, file: &File) -> stripefs_protocol::metada
 
 #[tokio::test(start_paused = true)]
 async fn role_swaps_and_reports_become_rare_while_they_do_not_help() {
+    const CLIENT_COUNT: u32 = 400;
     let cluster = Cluster::start().await;
     let (client, link) = cluster.start_client(WaitPolicy::Forever);
     let file = open_striped(&client, 1).await;
@@ -29,24 +30,41 @@ async fn role_swaps_and_reports_become_rare_while_they_do_not_help() {
     let first_epoch = fetch_object(&client, &file).await.epoch;
 
     let refresh_count = Arc::new(AtomicU32::new(0));
-    let counter = refresh_count.clone();
-    link.set_interceptor(move |request| match request {
-        Request::Storage(_) => Fault::Refuse,
-        Request::Metadata(request) => {
-            let is_refresh = matches!(request, MetadataRequest::Layout(LayoutRequest::RenewLayout(_)));
-            counter.fetch_add(is_refresh.into(), Relaxed);
-            Fault::None
-        }
+    let reads = (0..CLIENT_COUNT).map(async |_| {
+        let ((reader, link), counter) = (cluster.start_client(WaitPolicy::Forever), refresh_count.clone());
+        let file = reader.open_file(ROOT, file.get_id(), libc::R_OK as u8).await.unwrap();
+        link.set_interceptor(move |request| match request {
+            Request::Storage(_) => Fault::Refuse,
+            Request::Metadata(request) => {
+                let is_refresh = matches!(request, MetadataRequest::Layout(LayoutRequest::RenewLayout(_)));
+                counter.fetch_add(is_refresh.into(), Relaxed);
+                Fault::None
+            }
+        });
+        assert!(timeout(OVERLOAD_DURATION, file.read_at(0, 1)).await.is_err());
     });
-    assert!(timeout(OVERLOAD_DURATION, file.read_at(0, 1)).await.is_err());
-    let report_count = refresh_count.load(Relaxed);
-    assert!(report_count < 2 * OVERLOAD_DURATION.as_secs() as u32, "report_count = {report_count}");
+    futures::future::join_all(reads).await;
+    let report_rate = refresh_count.load(Relaxed) / CLIENT_COUNT / OVERLOAD_DURATION.as_secs() as u32;
+    assert!(report_rate < 2, "report_rate = {report_rate}");
     let swap_count = fetch_object(&client, &file).await.epoch.0 - first_epoch.0;
-    assert!((2..=8).contains(&swap_count), "swap_count = {swap_count}");
+    assert!((2..=6).contains(&swap_count), "swap_count = {swap_count}");
 
     // A later fault does not wait for the back-off.
-    link.clear_interceptor();
     tokio::time::sleep(STALL_LIMIT).await;
     *link.silent_address.lock() = Some(fetch_object(&client, &file).await.replicas[0].location.address);
     timeout(STALL_LIMIT / 2, file.write_at(0, create_data(2, UNIT))).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_outage_ends_except_for_its_primary_waits_for_no_back_off() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    super::refuse_storage_requests(&link);
+    let mut write = std::pin::pin!(file.write_at(0, create_data(2, UNIT)));
+    assert!(timeout(OVERLOAD_DURATION, &mut write).await.is_err());
+    *link.silent_address.lock() = Some(fetch_object(&client, &file).await.replicas[0].location.address);
+    link.clear_interceptor();
+    timeout(STALL_LIMIT, write).await.unwrap().unwrap();
 }
