@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use stripefs_protocol::storage::StorageRequest;
+use stripefs_protocol::timing::STALL_LIMIT;
 
 use super::*;
 
-const FILE_COUNT: usize = 300;
+const FILE_COUNT: usize = 100;
+/// Without admission, their failovers exceed the calls that the slots permit.
+const FAILOVER_FILE_COUNT: usize = 300;
 const SERVER_COUNT: u8 = 6;
 /// The servers take this long for each measured call, so all that start within it are concurrent.
 const CALL_DELAY: Duration = Duration::from_millis(200);
@@ -45,11 +48,11 @@ fn is_configure(request: &StorageRequest) -> bool {
 }
 
 /// Each file has three objects and `SERVER_COUNT` shards.
-async fn create_open_files(slot_count: u16) -> (Setup, Vec<File>) {
+async fn create_open_files(file_count: usize, slot_count: u16) -> (Setup, Vec<File>) {
     let setup =
         Setup::start_with(SERVER_COUNT, |options| options.controller.target_slot_count = slot_count).await;
     let mut files = Vec::new();
-    for index in 0..FILE_COUNT {
+    for index in 0..file_count {
         let striping =
             Striping { coding: Coding::Fixed(GEOMETRY), ..Striping::new(UNIT, StripeCount::AtMost(3)) };
         let options = OpenOptions { striping: Some(striping), ..OpenOptions::for_creating(0o644) };
@@ -63,7 +66,7 @@ async fn create_open_files(slot_count: u16) -> (Setup, Vec<File>) {
 
 #[tokio::test(start_paused = true)]
 async fn files_that_are_closed_together_are_sealed_and_swept_a_few_at_a_time() {
-    let (setup, files) = create_open_files(1).await;
+    let (setup, files) = create_open_files(FILE_COUNT, 1).await;
     let (configurations, listings) = (CallLog::default(), CallLog::default());
     configurations.delay_calls(setup.cluster.metadata_link.as_ref().unwrap(), is_configure);
     for link in &setup.cluster.server_links {
@@ -82,7 +85,7 @@ async fn files_that_are_closed_together_are_sealed_and_swept_a_few_at_a_time() {
 async fn idle_files_fail_over_a_few_at_a_time_and_then_need_few_calls() {
     // The second count limits nothing.
     for (slot_count, expects_limit) in [(1, true), (100, false)] {
-        let (setup, _files) = create_open_files(slot_count).await;
+        let (setup, _files) = create_open_files(FAILOVER_FILE_COUNT, slot_count).await;
         let configurations = CallLog::default();
         configurations.delay_calls(setup.cluster.metadata_link.as_ref().unwrap(), is_configure);
         drop(setup.disconnect_server(0));
@@ -98,8 +101,33 @@ async fn idle_files_fail_over_a_few_at_a_time_and_then_need_few_calls() {
         let start_count = configurations.count_calls();
         sleep_seconds(30).await;
         let call_count = configurations.count_calls() - start_count;
-        assert!(call_count <= 2 * FILE_COUNT, "idle files needed {call_count} calls in 30 s");
+        assert!(call_count <= 2 * FAILOVER_FILE_COUNT, "idle files needed {call_count} calls in 30 s");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_does_not_wait_for_the_failovers_of_idle_files() {
+    let (setup, files) = create_open_files(FAILOVER_FILE_COUNT, 1).await;
+    // Some of them have a replica on the failed server, and a failover that waits for a slot.
+    let written_files = Vec::from_iter(files.iter().step_by(20));
+    let written_ids = Vec::from_iter(written_files.iter().map(|file| file.get_id()));
+    // The idle files keep their slots for longer than a write may take.
+    setup.cluster.metadata_link.as_ref().unwrap().set_interceptor(move |request| match request {
+        Request::Storage(StorageRequest::Configure(call))
+            if !written_ids.contains(&call.configuration.identity.file) =>
+        {
+            Fault::Delay(4 * STALL_LIMIT)
+        }
+        _ => Fault::None,
+    });
+    drop(setup.disconnect_server(0));
+    sleep_seconds(3).await;
+    let start_time = Instant::now();
+    join_all(
+        written_files.iter().map(async |file| file.write_at(0, create_data(2, 3 * UNIT)).await.unwrap()),
+    )
+    .await;
+    assert!(start_time.elapsed() < STALL_LIMIT, "the writes took {:?}", start_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
