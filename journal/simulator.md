@@ -87,4 +87,27 @@ all values that no later read returns one name, and applies their writes whereve
 ## A loss that is reported late
 
 At e900aca7, `--fault omitted-disk --seed 216` failed with `ObjectLost` from a write, 3.3 s after the disks had returned. The write had started while both copies were
-omitted, and then waited 4 s for the deadline of its last attempt. The checker looked only at the time of the return. It now permits that error for a call that overlaps the fault.
+omitted, and then waited 4 s for the deadline of its last attempt. The checker looked only at the time of the return. The first repair permitted that error for any call that overlapped the fault, without a time limit.
+It now permits it only for a mutation, and only for 4 s after the fault's grace period. 60 seeds of `omitted-disk` and 40 of `read-errors` pass.
+
+## An access time that changes beside a migration
+
+At a4337e32, `--frequent-sweeps --defect delete-needed-surplus --seed 6` reported that a release had changed the access time from 438 s to 43.7 s. The file was
+created while the leader's clock was 408 s ahead. After the step back, the open of the migration's check queued a reset of that future time, which the leader committed half a second
+later, during the check of the release. The reset is intended, because a future time would hide all later reads from a purge. So the test was wrong.
+
+Both checks now accept an access time that has decreased to the current time, as bounded by the leader's wall clock. Every other attribute, an increase, and a decrease
+to any other time still fail.
+
+## Repairs of tests, as judged by an independent tester
+
+The tester (a model) read five earlier changes that had relaxed a test, and ran nothing.
+
+| Change | What was wrong | Prescription | State |
+|---|---|---|---|
+| 1b51a627: a store may be written back before a pause | The test | Require `EIO` in the same attempt that loses the byte, unless paused servers can apply the write later | Open |
+| c6ca2506 to 68f0d707: `ok-to-stop` may refuse a safe stop | The system in 11 of 14 seeds, which 8531ebfd fixed. The other 3 refusals are documented. | Bound the refusals in the test with 40 seeds | Open |
+| 3a37c5dc: a late report of a loss | The checker, but its repair permitted too much | Only mutations, within 4 s | Done, as above |
+| 9b6c4e26: a write after a `chmod` may lower the time | The checker | Optionally require evidence of the step | Open |
+| 5e9b2169, c0b4ad22: the limit of concurrent failovers | The limit was arbitrary, but the change also tripled two limits of the seal test, and deleted a test | 100 files for the seal test again, and restore `a_write_does_not_wait_for_the_failovers_of_idle_files` | Done. The restored test passed without the rule too, so idle files now keep their slots for 20 s in it. It fails without `targets.clear()`. |
+| 2554c3b7: the status screen during an upgrade | The system, which af208c67 fixed | None | |
