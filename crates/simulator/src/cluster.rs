@@ -105,7 +105,12 @@ impl Cluster {
         let observer = Arc::<DiskObserver>::default();
         let cluster = Arc::new(Self {
             executor: executor.clone(),
-            network: Network::new(executor, observer.clone(), defect == Some(Defect::SkipSessionClose)),
+            network: Network::new(
+                executor,
+                observer.clone(),
+                defect == Some(Defect::SkipSessionClose),
+                options.disturbs_staging,
+            ),
             recorder: recorder.clone(),
             consensus: MemoryCluster::new(
                 Arc::new(MetadataStateMachine),

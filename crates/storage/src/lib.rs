@@ -30,6 +30,7 @@ mod scrub;
 mod server;
 mod shards;
 mod space;
+mod staged_writes;
 mod stall;
 mod target;
 mod traffic;

@@ -30,6 +30,7 @@ mod restripe;
 mod seek;
 mod shared_file;
 mod size;
+mod staged_write;
 mod view;
 mod whole_records;
 mod write;

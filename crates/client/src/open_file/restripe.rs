@@ -23,6 +23,7 @@ impl OpenFile {
                 Operation::Punch { .. }
                 | Operation::Append { .. }
                 | Operation::WriteReference { .. }
+                | Operation::StageWrite(_)
                 | Operation::CopyOverflow { .. }
                 | Operation::CheckSpace
                 | Operation::WriteBack { .. }

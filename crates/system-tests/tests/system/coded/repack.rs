@@ -51,7 +51,9 @@ impl CodedFile {
 
     async fn kill_client_before_its_references(&self) {
         let file = self
-            .open_with_fatal_request(|operation| matches!(operation, Operation::WriteReference { .. }))
+            .open_with_fatal_request(|operation| {
+                matches!(operation, Operation::WriteReference { .. } | Operation::StageWrite(_))
+            })
             .await;
         assert!(
             timeout(Duration::from_secs(1), file.write_at(0, create_pattern(0, 8 * UNIT))).await.is_err()

@@ -186,7 +186,13 @@ async fn a_sync_obeys_its_bandwidth_limit_pauses_without_calls_and_needs_space()
     assert_eq!(test.send_call(|_| {}).await.unwrap_err(), StorageError::NoSpace);
     disk.set_capacity(usage.capacity_bytes);
     assert_eq!(test.send_call(|_| {}).await.unwrap().synced_objects, test.list_objects());
-    assert_eq!(test.list_fragments(&test.destination), test.list_fragments(&test.source));
+    // An object whose attempt the lack of space has ended is copied after the others.
+    let [copied, expected] = [&test.destination, &test.source].map(|route| {
+        let mut fragments = test.list_fragments(route);
+        fragments.sort_by_key(|(key, _)| *key);
+        fragments
+    });
+    assert_eq!(copied, expected);
 }
 
 #[tokio::test(start_paused = true)]
