@@ -65,6 +65,17 @@ impl Cluster {
     pub fn get_leader_time(&self) -> Timestamp {
         self.get_process(self.get_leader()).get_runtime().get_wall_time()
     }
+
+    /// Sets the wall clock of each metadata replica to `offset_seconds` after the leader's.
+    pub fn align_metadata_clocks(&self, offset_seconds: f64) {
+        let time = self.get_leader_time();
+        for process in (0..self.metadata_count).map(|index| self.get_process(Host::Metadata(index))) {
+            let own_time = process.get_runtime().get_wall_time();
+            process.step_wall_clock(
+                (time - own_time).as_secs_f64() - (own_time - time).as_secs_f64() + offset_seconds,
+            );
+        }
+    }
 }
 
 struct TimeCheck<'a> {
@@ -159,15 +170,7 @@ impl TimeCheck<'_> {
         match random.draw_number(0..4) {
             0 => cluster.get_process(Host::Client(random.draw_number(0..2))).step_wall_clock(seconds),
             1 => {
-                let time = cluster.get_leader_time();
-                for process in
-                    (0..cluster.metadata_count).map(|index| cluster.get_process(Host::Metadata(index)))
-                {
-                    let own_time = process.get_runtime().get_wall_time();
-                    process.step_wall_clock(
-                        (time - own_time).as_secs_f64() - (own_time - time).as_secs_f64() + seconds,
-                    );
-                }
+                cluster.align_metadata_clocks(seconds);
                 cluster.depose_leader();
                 // The clients need a renewal from the new leader.
                 cluster.executor.sleep(Duration::from_secs(5)).await;

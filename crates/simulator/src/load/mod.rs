@@ -72,6 +72,7 @@ impl LoadOptions {
         let (file_count, unsealed_interval) = match scenario {
             LoadScenario::IdleFiles => (16, 2),
             LoadScenario::IdlePairs => (48, 2),
+            LoadScenario::ClientRestart => (8, 2),
             _ => (8, 4),
         };
         Self { scenario, client_count: 200, storage_count: 8, file_count, object_count: 8, unsealed_interval }
@@ -127,6 +128,8 @@ pub(crate) fn start_scenario(executor: &Arc<Executor>, recorder: &Arc<Recorder>,
     let cluster = Cluster::start(executor, recorder, options);
     let writer = cluster.start_client(Host::Administrator, WaitPolicy::Forever);
     let process = cluster.get_process(Host::Administrator);
+    // A new leader would otherwise step the cluster clock, which is a second trigger.
+    cluster.align_metadata_clocks(0.0);
     cluster.elect_leader();
     process.spawn_task(cluster.clone().run_elections());
     process.spawn_task(async move {
