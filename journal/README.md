@@ -127,6 +127,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Simulator](simulator.md)
 - [Simulating coded files](simulating-coded-files.md)
+- [Simulating overload](simulating-load.md)
 - [The fault audit](fault-audit.md)
 - [The audit of the promises](promise-audit.md)
 - [Real applications, the kernel's cache, and fuzzing](applications.md)
