@@ -7,7 +7,7 @@
 **Cause.** `credential issue --name` accepts both names. `list_names` in `revocation.rs` expands such an argument as a
 host list unless a session has that name, and the cluster does not know which credentials exist.
 
-**Fix.** A list also revokes the name with its text, and `--undo` reverses both. An argument with a space is refused even if it has a comma, as the manual had said.
+**Fix.** A list also revokes the name with its text. An argument with a space is refused even if it has a comma, as the manual had said.
 Refusing every list without a session was rejected, because the machines of a revoked list are usually down.
 
 **Test.** `setup::a_revoked_list_includes_the_name_with_its_text`.

@@ -276,7 +276,9 @@ fn a_revoked_list_includes_the_name_with_its_text() {
     let ambiguous = machines.build_command("credential revoke").arg("Smith, Alice").output();
     assert_contains(&crate::fixture::expect_failure(ambiguous.unwrap()), "--name");
     assert_eq!(machines.run_command("credential revoke ops[2]"), "revoked: ops2\nrevoked: ops[2]\n");
-    assert_eq!(machines.run_command("credential revoke --undo ops[2]"), "");
+    machines.run_command("credential revoke c[1-2]");
+    let output = machines.run_command("credential revoke --undo ops[2] c[1-2]");
+    assert_eq!(Vec::from_iter(output.lines().filter_map(|line| line.strip_prefix("revoked: "))), ["ops2"]);
 }
 
 /// A file system that is unmounted when it is dropped.

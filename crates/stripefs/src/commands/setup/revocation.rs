@@ -112,10 +112,23 @@ impl RevokeArguments {
 
     async fn undo_revocation(&self, administration: &Administration) -> Result<()> {
         let revoked = BTreeSet::from_iter(administration.call(ListRevokedNames).await?);
-        let names = self.list_names(|name| {
-            revoked.contains(name)
-                && (!may_be_list_or_name(name) || has_ambiguous_separator(name) || expand_name(name).is_err())
-        })?;
+        // Only the revocation of a list leaves both its text and all of several hosts.
+        let is_revoked_list = |name: &String| {
+            may_be_list_or_name(name)
+                && !has_ambiguous_separator(name)
+                && expand_name(name)
+                    .is_ok_and(|hosts| hosts.len() > 1 && hosts.iter().all(|host| revoked.contains(host)))
+        };
+        let names = self.list_names(|name| revoked.contains(name) && !is_revoked_list(name))?;
+        for name in self
+            .names
+            .iter()
+            .filter(|name| may_be_list_or_name(name) && revoked.contains(*name) && !is_revoked_list(name))
+        {
+            print_diagnostic(format_args!(
+                "{name:?} is taken for one name; repeat the command to accept the hosts of that list"
+            ));
+        }
         let other_names = Vec::from_iter(
             names.iter().filter(|name| !revoked.contains(*name) && !may_be_list_or_name(name)),
         );
