@@ -30,23 +30,22 @@ Three rounds of patches guessed from names, order and the open directory whether
 One invariant replaced them: **a journal returns only in the same request as the database that it belonged to when one removal took both, and one that may have belonged to it
 makes the command fail.** No option overrides that, except the journal's own path. 50,000 random histories with random selections check both halves.
 
-| The journal left | Proof | Otherwise |
-|---|---|---|
-| After its database | The same remover, and its ID is at most the highest one at the database's removal | A higher ID is a successor's. Any other case is reported. |
-| Before it | One process has removed both while it listed the directory, and the journal is a `-wal`, a `-shm` or empty | It was a commit if another process or the time before the walk explains it. Any other case is reported. |
+The proof has three parts: one process has removed both; the ID of the later one is at most the highest ID at the earlier removal; and the mount found that the journal's remover did
+not have the database open, which SQLite always has. A journal without that proof is reported, unless it is a successor's, another process's commit, or precedes the remover's walk.
 
-A process can commit while it lists the directory. A log that it has closed then only repeats what the database has, but a rollback journal would undo the commit.
+The first version lacked the third part, and guessed instead: a journal after its database was no commit, a closed log only repeated its database, and another process's unlink was
+always a commit. A tester refuted [each](bugs/undelete_returns_journal_of_later_commit.md) of [the](bugs/undelete_returns_stale_wal.md) [three](bugs/undelete_omits_journal_of_other_process.md)
+within 40 minutes. The random histories had missed them, because their model made the same assumptions.
 
 | Rejected | Why |
 |---|---|
 | No journal that left before its database | Listings are in the order of the names' hashes, so `rm -r` takes the log first in half of all cases. The first design had assumed the order of creation. |
 | The metadata looks up the database at each removal | Three more lookups for each unlink, and SQLite's names in apply |
 | Birth times instead of IDs | They need no row, but the clock can step. |
-| The mount records that the remover has just closed the journal | It would prove the remaining case, but adds work to every `close`. |
+| The mount records that the remover has just closed the journal | It adds work to every `close`. A search of `/proc/PID/fd` costs only the unlinks of journals. |
 
-**Cost.** With SQLite on real processes, the earlier rule damaged the database with status 0 in 3 of 19 cases, and this one in none. In 2 of 4 cases of `rm -r` with a hot rollback
-journal, `undelete` now fails and names it, where it had returned it. The same holds for a log that a program removes first without an open listing, as `os.walk` does, and for
-all journals before the finalization.
+**Cost.** With SQLite on real processes, the earlier rule damaged the database with status 0 in 3 of 19 cases, and this one in none. `undelete` now fails and names the journal where it had
+returned it: if the remover had the database open, was a purge, the library or a mount of 0.5.0, and before the finalization.
 
 ## Names that cannot return
 

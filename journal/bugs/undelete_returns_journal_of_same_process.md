@@ -8,7 +8,7 @@ which SQLite rolls back the last commit.
 **Cause.** A removal is what one process has removed. Only the opening of a directory shows where the removal of a tree began. A mount of 0.5.0, and a
 cluster before the finalization, record no process.
 
-**Fix.** An open directory counts only once the remover has listed it. A rollback journal that left before its database [never returns by itself](../undelete-removals.md#journals).
+**Fix.** An open directory counts only once the remover has listed it. A journal [needs a proof](../undelete-removals.md#journals).
 
 **Test.** `trash::undelete_omits_a_journal_that_was_removed_while_its_directory_was_open`, and the random histories of `journals/tests.rs`.
 

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -71,6 +72,20 @@ impl FileAccess {
             }
         };
         result.or_else(|error| if FailureCounter::is_missing_file(&error) { Ok(false) } else { Err(error) })
+    }
+
+    /// Returns the ID of the file at `location`, or `None` if nothing has the name.
+    pub async fn find_file_id(&self, location: &Location) -> Result<Option<FileId>> {
+        let result = match location {
+            Location::Mounted(path) => {
+                run_on_path(path, |path| fs::symlink_metadata(path).map(|metadata| FileId(metadata.ino())))
+                    .await
+            }
+            Location::InCluster(path) => self.resolve_path(path).await,
+        };
+        result
+            .map(Some)
+            .or_else(|error| if FailureCounter::is_missing_file(&error) { Ok(None) } else { Err(error) })
     }
 
     /// A slash at the end follows a link, as it does in a system call.

@@ -178,6 +178,23 @@ impl Thread {
         Some(stripefs_protocol::compute_checksum(format!("{} {start_time}", main_thread.0).as_bytes()).into())
     }
 
+    /// Returns false only if no descriptor of the thread has a file that is or was called `name`.
+    pub(crate) fn may_have_open_file(self, name: &[u8]) -> bool {
+        // Bounds the delay of a request.
+        const MAX_DESCRIPTOR_COUNT: usize = 4096;
+        let Some(entries) = self.find_path("fd").and_then(|path| path.read_dir().ok()) else { return true };
+        let suffix = [b"/", name].concat();
+        entries.enumerate().any(|(index, entry)| match entry.and_then(|entry| entry.path().read_link()) {
+            _ if index == MAX_DESCRIPTOR_COUNT => true,
+            Ok(path) => {
+                let path = path.as_os_str().as_encoded_bytes();
+                path.strip_suffix(b" (deleted)").unwrap_or(path).ends_with(&suffix)
+            }
+            // Another thread has closed it.
+            Err(error) => error.kind() != std::io::ErrorKind::NotFound,
+        })
+    }
+
     fn read_state(self) -> Option<(char, u32)> {
         read_state(&self.find_directory()?).ok()
     }

@@ -5,6 +5,7 @@ use stripefs_client::{
     AttributeChanges, Attributes, Error, FileError, FileId, FileKind, RenameMode, TimeChange,
 };
 use stripefs_layout::MAX_FILE_SIZE;
+use stripefs_protocol::metadata::{Remover, strip_journal_suffix};
 
 use super::recent_lookups::Lookup;
 use super::{FileSystem, Result};
@@ -200,9 +201,13 @@ impl FileSystem {
     ) -> Result<()> {
         let directory =
             is_directory.then(|| self.recent_lookups.lock().find_directory(caller.thread_id, parent, name));
-        let remover = caller.get_thread().compute_process_hash().map(|process| {
+        let thread = caller.get_thread();
+        let remover = thread.compute_process_hash().map(|mut process| {
             let is_directory_open = self.open_directories.lock().is_listed_by(parent, process);
-            stripefs_protocol::metadata::Remover { process, is_directory_open }
+            if strip_journal_suffix(name).is_some_and(|database| !thread.may_have_open_file(database)) {
+                process |= Remover::CLOSED_DATABASE_FLAG;
+            }
+            Remover { process, is_directory_open }
         });
         let user = caller.get_user();
         self.client

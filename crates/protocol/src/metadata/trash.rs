@@ -77,10 +77,23 @@ pub struct DiscardListedTrash(pub DiscardTrash, pub Duration);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remover {
-    /// Identifies a process, also among those that have had its process ID.
+    /// Identifies a process, also among those that have had its process ID. It can include [`Self::CLOSED_DATABASE_FLAG`].
     pub process: u64,
     /// The process had a descriptor open through which it had listed the directory, as in a recursive removal.
     pub is_directory_open: bool,
+}
+
+impl Remover {
+    /// The name is a journal's, and the process did not have its database open. SQLite has, when it removes a journal.
+    pub const CLOSED_DATABASE_FLAG: u64 = 1 << 63;
+}
+
+/// The suffixes of the files that SQLite keeps beside a database.
+pub const JOURNAL_SUFFIXES: [&[u8]; 3] = [b"-journal", b"-wal", b"-shm"];
+
+/// Returns the name of the database, if `name` is that of a journal.
+pub fn strip_journal_suffix(name: &[u8]) -> Option<&[u8]> {
+    JOURNAL_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(*suffix)).filter(|name| !name.is_empty())
 }
 
 /// An [`Unlink`], or with a directory a [`super::RemoveDirectory`], whose remover the trash records.

@@ -133,6 +133,8 @@ fn undelete_of_a_database_returns_its_journal_or_names_it() {
         "recovered: 2",
     );
     remove_names(&directory, "db-journal db");
+    assert_contains(&cluster.run_command(&format!("undelete {root}/run/db")), "recovered: 2");
+    ["db-journal", "db"].into_iter().for_each(|name| remove_names(&directory, name));
     assert_contains(
         &cluster.run_failing_command(&format!("undelete {root}/run/db")),
         "db-journal: not recovered",
@@ -140,6 +142,32 @@ fn undelete_of_a_database_returns_its_journal_or_names_it() {
     assert_eq!(list_names(&directory, "run"), ["db"]);
     cluster.run_command(&format!("undelete {root}/run/db-journal"));
     assert_eq!(list_names(&directory, "run"), ["db", "db-journal"]);
+}
+
+#[test]
+fn undelete_returns_no_journal_whose_remover_had_the_database_open() {
+    let directory = SharedDirectory::create();
+    let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
+    for (name, arguments) in [("first", "first first-journal"), ("second", "second-wal second")] {
+        run_shell(&directory, &format!("touch {arguments}; rm {arguments} <{name}"));
+        assert_contains(&cluster.run_failing_command(&format!("undelete {root}/{name}")), "not recovered");
+    }
+    assert_eq!(list_names(&directory, ""), ["first", "second"]);
+}
+
+#[test]
+fn undelete_puts_no_file_beside_a_later_journal_or_database() {
+    let directory = SharedDirectory::create();
+    let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
+    run_shell(
+        &directory,
+        "touch first second-wal third third-wal; rm first second-wal third; touch first-wal second",
+    );
+    for name in ["first", "second-wal"] {
+        assert_contains(&cluster.run_failing_command(&format!("undelete {root}/{name}")), "another database");
+    }
+    cluster.run_command(&format!("undelete {root}/third"));
+    assert_eq!(list_names(&directory, ""), ["first-wal", "second", "third", "third-wal"]);
 }
 
 #[test]

@@ -2,21 +2,23 @@
 //!
 //! SQLite applies any journal that it finds beside a database. A stale one undoes commits, and without a current one the
 //! database is incomplete. So a journal returns only in the same request as the database that it belonged to when one
-//! removal took both. One that may have belonged to it is reported.
+//! removal took both, and only if that removal was no commit. One that may have belonged to it is reported.
 
 use std::collections::HashMap;
+
+use stripefs_protocol::metadata::{RemovalCause, Remover, strip_journal_suffix};
 
 use super::removals::{Removals, is_walked};
 use super::tree::{RemovedFile, TrashTree};
 
-const ROLLBACK_SUFFIX: &[u8] = b"-journal";
-/// The name of the database precedes the suffix.
-pub const JOURNAL_SUFFIXES: [&[u8]; 3] = [ROLLBACK_SUFFIX, b"-wal", b"-shm"];
-
 /// Returns the name of the database, if `file` has that of a journal.
 pub fn find_database_name(file: &RemovedFile) -> Option<&[u8]> {
-    let name = JOURNAL_SUFFIXES.iter().find_map(|suffix| file.get_name().0.strip_suffix(*suffix))?;
-    (!name.is_empty() && !file.is_directory()).then_some(name)
+    strip_journal_suffix(&file.get_name().0).filter(|_| !file.is_directory())
+}
+
+/// Returns false only if the remover of `journal` did not have the database open.
+fn may_be_commit(journal: &RemovedFile) -> bool {
+    !matches!(journal.removal.cause, RemovalCause::Process(remover) if remover.process & Remover::CLOSED_DATABASE_FLAG != 0)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,31 +46,29 @@ fn judge_journals(
     let get_time = |index: &usize| tree.files[*index].removal.service_time;
     let (later, earlier): (Vec<_>, Vec<_>) =
         journals.iter().copied().partition(|index| get_time(index) >= get_time(&database));
-    let build_verdict = |index: usize, has_proof: bool| {
-        let is_paired = has_proof && removals.have_same_remover(index, database);
+    let build_verdict = |index: usize, existed: Option<bool>| {
+        let is_paired = existed.is_some()
+            && !may_be_commit(&tree.files[index])
+            && removals.have_same_remover(index, database);
         Some((index, if is_paired { JournalVerdict::Paired(database) } else { JournalVerdict::Doubtful }))
     };
     if let Some(index) = later.into_iter().min_by_key(get_time) {
         // One that was created afterwards belongs to a successor.
         let existed = existed_at_removal(&tree.files[index], database_file);
         if existed != Some(false) {
-            return build_verdict(index, existed.is_some());
+            return build_verdict(index, existed);
         }
     }
     let index = earlier.into_iter().max_by_key(get_time)?;
     let (journal, entry) = (&tree.files[index], tree.files[index].get_entry());
     let existed = existed_at_removal(database_file, journal);
-    let is_ended_by_program = !is_walked(journal)
-        && !is_selected[index]
-        && (removals.precedes_walk[index] || !removals.have_same_remover(index, database));
-    if existed == Some(false) || is_ended_by_program || entry.is_some_and(|entry| entry.is_name_in_use) {
+    let is_commit =
+        may_be_commit(journal) && !is_walked(journal) && !removals.have_same_remover(index, database);
+    let is_earlier_removal = !is_selected[index] && (is_commit || removals.precedes_walk[index]);
+    if existed == Some(false) || is_earlier_removal || entry.is_some_and(|entry| entry.is_name_in_use) {
         return None;
     }
-    // A process can commit while it lists the directory. A log that it has closed meanwhile only repeats what the
-    // database has, but a rollback journal would undo that commit.
-    let is_idempotent =
-        entry.is_some_and(|entry| entry.size == 0 || !entry.name.0.ends_with(ROLLBACK_SUFFIX));
-    build_verdict(index, existed.is_some() && is_idempotent && is_walked(journal) && is_walked(database_file))
+    build_verdict(index, existed.filter(|_| entry.is_some()))
 }
 
 /// Replaces the selection of journals with at most one for each name, and returns the verdicts on those. The first

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
-use stripefs_protocol::metadata::{LossReason, Removal, RemovalCause};
+use stripefs_protocol::metadata::{LossReason, Removal, RemovalCause, Remover};
 
 use super::journals::find_database_name;
 use super::tree::{Content, Parent, RemovedFile, TrashTree};
@@ -69,7 +69,9 @@ impl<'a> Removals<'a> {
 
     fn compute_id(&self, removal: Removal) -> Option<RemovalId> {
         let number = match removal.cause {
-            RemovalCause::Process(remover) => remover.process % PROCESS_ID_COUNT,
+            RemovalCause::Process(remover) => {
+                (remover.process & !Remover::CLOSED_DATABASE_FLAG) % PROCESS_ID_COUNT
+            }
             RemovalCause::Unknown => PROCESS_ID_COUNT + self.sequence_ends[&removal.service_time].as_secs(),
             RemovalCause::Rename => return None,
         };
@@ -209,7 +211,7 @@ mod tests {
     use std::time::Instant;
 
     use stripefs_layout::FileId;
-    use stripefs_protocol::metadata::{FileKind, Remover, TrashEntry};
+    use stripefs_protocol::metadata::{FileKind, TrashEntry};
 
     use super::*;
     use crate::commands::trash::tree::Directory;

@@ -15,14 +15,17 @@ use futures::{StreamExt, stream};
 use stripefs_cli_common::connection::ClusterSelector;
 use stripefs_cli_common::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileAccess, Location};
 use stripefs_protocol::compute_checksum;
-use stripefs_protocol::metadata::{LossReason, MAX_TRASH_BATCH_SIZE, Name, TrashQuery};
+use stripefs_protocol::metadata::{
+    FileKind, JOURNAL_SUFFIXES, LossReason, MAX_NAME_LENGTH, MAX_TRASH_BATCH_SIZE, Name, TrashQuery,
+    strip_journal_suffix,
+};
 use stripefs_terminal::output::{format_table, print_diagnostic, print_line};
 
 use super::format_age;
-use super::journals::{JOURNAL_SUFFIXES, JournalVerdict, find_database_name, select_journals};
+use super::journals::{JournalVerdict, find_database_name, select_journals};
 use super::removals::{RemovalId, Removals, is_temporary};
 use super::tree::{
-    Content, Directory, DirectoryHandle, Parent, RemovedFile, TrashTree, list_files, split_name,
+    Content, Directory, DirectoryHandle, Parent, RemovedFile, TrashTree, join_name, list_files, split_name,
 };
 use crate::commands::inspection::find::parse_age;
 
@@ -303,6 +306,36 @@ impl Recovery<'_> {
         results
     }
 
+    /// Fails if `name` would make `file` the database of a later journal in `directory`, or the journal of a later database.
+    async fn check_neighbors(
+        &self,
+        directory: &DirectoryHandle,
+        file: &RemovedFile,
+        name: &Name,
+    ) -> Result<()> {
+        if file.get_entry().is_none_or(|entry| entry.kind != FileKind::Regular) {
+            return Ok(());
+        }
+        let database = strip_journal_suffix(&name.0);
+        let neighbors = match database {
+            Some(database) => vec![database.to_vec()],
+            None => Vec::from(JOURNAL_SUFFIXES.map(|suffix| [&name.0[..], suffix].concat())),
+        };
+        for neighbor in
+            neighbors.iter().filter(|name| name.len() <= MAX_NAME_LENGTH).map(|name| Name::from(&name[..]))
+        {
+            let Some(id) = self.access.find_file_id(&join_name(&directory.location, &neighbor)).await? else {
+                continue;
+            };
+            // Without a record, only the user can tell that a journal belongs to the database.
+            ensure!(
+                file.max_file_id.map_or(database.is_some(), |max_id| id <= max_id),
+                "not recovered, because {neighbor:?} may belong to another database, and SQLite would combine the two; pass --as NAME"
+            );
+        }
+        Ok(())
+    }
+
     /// Gives each name its last selected file, and reports those that cannot return.
     async fn recover_files(&self, tree: &TrashTree, selection: &Selection, path_length: usize) -> Result<()> {
         let (mut failures, mut children) = (FailureCounter::default(), HashMap::<_, Vec<FileGroup>>::new());
@@ -332,10 +365,18 @@ impl Recovery<'_> {
             match &file.content {
                 Content::Kept(_) if matches!(verdict, Some(JournalVerdict::Paired(_))) => {}
                 Content::Kept(entry) if verdict.is_some() => {
+                    let mut options = format!("--id {}", entry.file.0);
+                    if let Some((new_name, database)) =
+                        self.arguments.new_name.as_ref().zip(find_database_name(file))
+                        && !tree.files[path_length - 1].is_directory()
+                    {
+                        let name =
+                            Name::from(&[&new_name.0[..], &entry.name.0[database.len()..]].concat()[..]);
+                        options += &format!(" --as {name:?}");
+                    }
                     let error = anyhow!(
                         "not recovered, because a journal that is stale or of another database damages a database; if this \
-                         one was in use at the removal, pass its path with --id {} before you open the database",
-                        entry.file.0
+                         one was in use at the removal, pass its path with {options} before you open the database"
                     );
                     failures.record_result(&tree.build_path(index), Err(error))?
                 }
@@ -368,6 +409,19 @@ impl Recovery<'_> {
             }
         }
         let directories = tree.directories.iter().enumerate();
+        for (index, directory) in directories.clone() {
+            let groups = children.remove(&Parent::Existing(index)).unwrap_or_default();
+            let check_group = async |group: FileGroup| {
+                (self.check_neighbors(&directory.handle, &tree.files[group[0].0], &group[0].1).await, group)
+            };
+            let mut checks = stream::iter(groups).map(check_group).buffered(CONCURRENT_PATH_COUNT);
+            while let Some((result, group)) = checks.next().await {
+                match result {
+                    Ok(()) => children.entry(Parent::Existing(index)).or_default().push(group),
+                    error => failures.record_result(&tree.build_path(group[0].0), error)?,
+                }
+            }
+        }
         let mut level = Vec::from_iter(
             directories.map(|(index, directory)| (Parent::Existing(index), directory.handle.clone())),
         );

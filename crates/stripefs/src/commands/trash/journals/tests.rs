@@ -12,23 +12,15 @@ use crate::commands::trash::tree::{Content, Directory, Parent};
 
 const DATABASE_NAME: &str = "db";
 
-#[derive(Clone, Copy)]
-struct Journal {
-    file: FileId,
-    database: FileId,
-}
-
 #[derive(Default)]
 struct Model {
     max_file_id: u64,
     database: Option<FileId>,
-    journal: Option<Journal>,
+    journal: Option<FileId>,
     /// The earliest removal first.
     removed_files: Vec<RemovedFile>,
     /// The journal that each removed database needs.
     required_journals: HashMap<FileId, FileId>,
-    /// Logs that were checkpointed into a database which has not changed since.
-    idempotent_journals: HashMap<FileId, FileId>,
 }
 
 impl Model {
@@ -61,53 +53,56 @@ impl Model {
 
     fn remove_database(&mut self, cause: RemovalCause) {
         if let Some(database) = self.database.take() {
-            self.required_journals.extend(self.journal.map(|journal| (database, journal.file)));
+            self.required_journals.extend(self.journal.map(|journal| (database, journal)));
             self.record_removal(database, DATABASE_NAME, cause);
         }
     }
 
-    fn remove_journal(&mut self, name: &str, cause: RemovalCause) -> Option<Journal> {
+    fn remove_journal(&mut self, name: &str, cause: RemovalCause) -> Option<FileId> {
         let journal = self.journal.take()?;
-        self.record_removal(journal.file, name, cause);
+        self.record_removal(journal, name, cause);
         Some(journal)
     }
 
     fn run_step(&mut self, generator: &mut StdRng, journal_name: &str, is_finalized: bool) {
-        let remover =
-            Remover { process: generator.random_range(0..3), is_directory_open: generator.random() };
-        let cause = if is_finalized && remover.process > 0 {
-            RemovalCause::Process(remover)
-        } else {
-            RemovalCause::Unknown
+        let (process, is_directory_open) = (generator.random_range(0..3), generator.random());
+        let build_cause = |flag: u64| match is_finalized && process > 0 {
+            true => RemovalCause::Process(Remover { process: process | flag, is_directory_open }),
+            false => RemovalCause::Unknown,
         };
-        match (generator.random_range(0..8), self.database) {
+        // A process can also remove the files of a database that it has open.
+        let cause = build_cause(0);
+        let journal_cause =
+            build_cause(if generator.random_bool(0.8) { Remover::CLOSED_DATABASE_FLAG } else { 0 });
+        match (generator.random_range(0..9), self.database) {
             (0..3, None) => {
                 // SQLite removes a journal that it finds beside an empty database.
-                self.remove_journal(journal_name, cause);
                 self.database = Some(self.allocate_file());
+                self.remove_journal(journal_name, cause);
             }
-            (0..3, Some(database)) if self.journal.is_none() => {
-                self.idempotent_journals.remove(&database);
-                self.journal = Some(Journal { file: self.allocate_file(), database });
-            }
-            // A commit, or the last close.
-            (0..4, Some(_)) => {
-                let journal =
-                    self.remove_journal(journal_name, cause).filter(|_| journal_name.ends_with("-wal"));
-                self.idempotent_journals.extend(journal.map(|journal| (journal.database, journal.file)));
+            (0..3, Some(_)) if self.journal.is_none() => self.journal = Some(self.allocate_file()),
+            // A commit or the last close, also of a database that has lost its name.
+            (0..4, _) => {
+                let journal = self.remove_journal(journal_name, cause);
+                self.required_journals.retain(|_, required| Some(*required) != journal);
             }
             // A rename to another directory.
             (4, _) => self.database = None,
             (5, _) => self.remove_database(cause),
             (6, _) => {
                 self.remove_database(cause);
-                self.remove_journal(journal_name, cause);
+                self.remove_journal(journal_name, journal_cause);
             }
-            (_, database) => {
-                let journal = self.remove_journal(journal_name, cause);
-                self.remove_database(cause);
-                self.required_journals
-                    .extend(database.zip(journal).map(|(database, journal)| (database, journal.file)));
+            (step, database) => {
+                let journal = self.remove_journal(journal_name, journal_cause);
+                // Each `rm` of `find -exec` is another process.
+                let other = Remover { process: 3, is_directory_open: false };
+                self.remove_database(if step == 8 && journal_cause != cause {
+                    RemovalCause::Process(other)
+                } else {
+                    cause
+                });
+                self.required_journals.extend(database.zip(journal));
             }
         }
     }
@@ -149,11 +144,7 @@ fn a_journal_returns_only_with_its_database_and_a_required_one_is_never_omitted_
             database.and_then(|index| model.required_journals.get(&get_file(index)).copied());
         let verdict = verdicts.iter().next().map(|(&index, &verdict)| (get_file(index), verdict));
         if let Some((journal, JournalVerdict::Paired(index))) = verdict {
-            let is_idempotent = model.idempotent_journals.get(&get_file(index)) == Some(&journal);
-            assert!(
-                Some(index) == database && (required_journal == Some(journal) || is_idempotent),
-                "seed {seed}"
-            );
+            assert!(Some(index) == database && required_journal == Some(journal), "seed {seed}");
             paired_count += 1;
         } else if required_journal.is_some() && model.journal.is_none() {
             assert_eq!(verdict.map(|(_, verdict)| verdict), Some(JournalVerdict::Doubtful), "seed {seed}");
