@@ -30,6 +30,7 @@ use crate::cache::Cache;
 use crate::clock::ClockEstimate;
 use crate::handover::Handover;
 use crate::job::JobTransport;
+use crate::lease_channel::{ChannelSelector, HolderLimits};
 use crate::numbers::{InFlightNumber, InFlightNumbers};
 use crate::pending_changes::{Attempts, ChangeScope, PendingChanges};
 use crate::retry::{Retry, create_unreachable_error};
@@ -65,6 +66,8 @@ pub(crate) struct Context {
     pub(crate) sessions: Sessions,
     pub(crate) cache: Cache,
     pub(crate) lease_holders: LeaseHolders,
+    pub(crate) lease_channel: ChannelSelector,
+    pub(crate) holder_limits: HolderLimits,
     pub(crate) meter: Arc<Meter>,
     pub(crate) tracer: Arc<CallTracer>,
     /// Counts the requests to the metadata service.
@@ -109,6 +112,8 @@ impl Context {
             sessions: Sessions::default(),
             cache: Cache::default(),
             lease_holders: LeaseHolders::default(),
+            lease_channel: ChannelSelector::default(),
+            holder_limits: HolderLimits::default(),
             write_counter: AtomicU64::new(0),
             pending_changes: PendingChanges::default(),
             handover: OnceLock::new(),

@@ -49,6 +49,7 @@ mod file_system;
 mod find;
 mod handover;
 mod job;
+mod lease_channel;
 mod namespace;
 mod numbers;
 mod open_file;
@@ -89,7 +90,7 @@ pub use stripefs_layout::{
     StripeCount, Striping, StripingChange, Timestamp,
 };
 #[doc(hidden)]
-pub use stripefs_page_lease::{MAX_COORDINATED_LEASE_COUNT, PageCache, PageRecall};
+pub use stripefs_page_lease::{PageCache, PageRecall};
 pub use stripefs_protocol::AccessMode;
 pub use stripefs_protocol::metadata::{
     Activity, ArchiveAction, ArchiveCondition, ArchiveState, AttributeChanges, Attributes, Capacity,

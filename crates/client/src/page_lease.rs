@@ -21,7 +21,7 @@ pub struct PageLease {
     file: FileId,
     cache: Arc<dyn PageCache>,
     /// `None` while it is released.
-    holder: Mutex<Option<(u64, Arc<LeaseHolder>)>>,
+    holder: Mutex<Option<Arc<LeaseHolder>>>,
 }
 
 impl PageLease {
@@ -37,16 +37,12 @@ impl PageLease {
     async fn acquire_level(&self, level: PageLeaseLevel) -> Result<(u64, u64)> {
         let _wait = Wait::begin(DelayCause::Lease);
         loop {
-            let (number, holder) = match &mut *self.holder.lock() {
+            let holder = match &mut *self.holder.lock() {
                 Some(holder) => holder.clone(),
-                vacant => {
-                    let holder = LeaseHolder::new(self.get_open_file()?, self.cache.clone());
-                    let number = self.context.lease_holders.insert_holder(&holder);
-                    vacant.insert((number, holder)).clone()
-                }
+                vacant => vacant.insert(LeaseHolder::new(self.get_open_file()?, self.cache.clone())).clone(),
             };
             if let Some(loss_count) = holder.acquire_level(level).await? {
-                return Ok((number, loss_count));
+                return Ok((holder.number, loss_count));
             }
         }
     }
@@ -59,17 +55,23 @@ impl PageLease {
         self.acquire_level(level).await.map(drop)
     }
 
+    /// Tells that a call waits for the lease. If that is lost, it is renewed before those of idle files.
+    pub fn prioritize_renewal(&self) {
+        let holder = self.holder.lock().clone();
+        holder.inspect(|holder| holder.prioritize_renewal());
+    }
+
     /// Ends the lease until the next [`Self::acquire`] or [`Self::read_pages`]. No change waits for it meanwhile.
     pub fn release(&self) {
-        let Some((number, holder)) = self.holder.lock().take() else { return };
-        self.context.lease_holders.remove_holder(number);
+        let Some(holder) = self.holder.lock().take() else { return };
+        self.context.lease_holders.remove_holder(holder.number);
         holder.release_lease();
     }
 
     /// Returns a size that includes every change that has returned, on any client.
     pub async fn get_size(&self) -> Result<u64> {
         let holder = self.holder.lock().clone();
-        match holder.and_then(|(_, holder)| holder.get_granted_size()) {
+        match holder.and_then(|holder| holder.get_granted_size()) {
             Some(size) => Ok(size),
             None => self.get_open_file()?.query_size().await,
         }

@@ -24,10 +24,4 @@ pub trait PageCache: Send + Sync + 'static {
     /// Other clients' changes wait for the future. So it may wait for `PageLease::read_pages`, for
     /// `File::write_back` and for queries, but not for any other change.
     fn invalidate(&self, recall: PageRecall) -> BoxFuture<'static, ()>;
-
-    /// Asks the cache to do without its lease on the size, and to release it. The future ends once it has done so or
-    /// cannot, and must not wait for the lease.
-    fn evict_lease(&self) -> BoxFuture<'static, ()> {
-        Box::pin(std::future::ready(()))
-    }
 }

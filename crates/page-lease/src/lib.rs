@@ -6,7 +6,8 @@
 mod cache;
 mod holders;
 mod state;
+mod watch;
 
 pub use cache::{PageCache, PageRecall};
-pub use holders::{Holder, LeaseHolders, MAX_COORDINATED_LEASE_COUNT};
-pub use state::{LeaseState, ObjectReplies, get_deadline};
+pub use holders::{Holder, LeaseHolders, Renewer};
+pub use state::{LeaseState, ObjectReplies, SubscriptionPlan, get_deadline};

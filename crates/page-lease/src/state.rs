@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use stripefs_layout::{BootTime, ClientId};
+use stripefs_protocol::lease_channel::WatchEvent;
 use stripefs_protocol::page_lease::*;
 use stripefs_protocol::timing::{
     PAGE_LEASE_DURATION, PAGE_LEASE_MARGIN, SHARED_SUBSCRIPTION_RESERVE, SUBSCRIPTION_INTERVAL,
@@ -15,6 +16,7 @@ use stripefs_protocol::timing::{
 };
 
 use crate::cache::PageRecall;
+use crate::watch::{CONFIRMATION_TIMEOUT, FirstConfirmation, Watch, get_start_delay};
 
 const LEVEL_COUNT: usize = PageLeaseLevel::WritablePages as usize + 1;
 
@@ -39,6 +41,20 @@ pub struct ObjectReplies {
     pub replies: Vec<Subscribed>,
 }
 
+/// What extends a holder's subscriptions next.
+pub struct SubscriptionPlan {
+    pub subscriber: Subscriber,
+    /// The coordinator's holders and clock at one instant.
+    pub holders: HolderDigest,
+    pub coordinator_time: BootTime,
+    /// When the holder subscribes, or `None` while its watch replaces that.
+    pub due_time: Option<BootTime>,
+    /// The subscription only bridges the wait for a confirmation.
+    pub awaits_watch: bool,
+    /// When it can start a watch.
+    pub watch_time: Option<BootTime>,
+}
+
 /// A lease at one coordinator.
 struct Enrollment {
     /// The last reply, without its ranges.
@@ -50,6 +66,13 @@ struct Enrollment {
     /// The subscriber and send time of the last subscription.
     subscription: Option<(Subscriber, BootTime)>,
     shared_deadline: BootTime,
+    /// The recalls of `reply` were issued.
+    is_reply_applied: bool,
+    watch: Option<Watch>,
+    /// When the next watch may start, or `None` until a subscription has followed the last one.
+    watch_time: Option<BootTime>,
+    /// The consecutive watches that have ended without a confirmation.
+    watch_refusal_count: u32,
     is_report_requested: bool,
     report: Option<SubscriptionReport>,
     issued_round: u64,
@@ -87,6 +110,10 @@ impl LeaseState {
     /// Returns `None` if the cache relies on nothing.
     pub fn get_deadline(&self) -> Option<BootTime> {
         Some(self.get_level_deadline(self.used_level.filter(|_| !self.is_lost)?))
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.is_lost
     }
 
     pub fn get_known_size(&self) -> SizeBound {
@@ -131,6 +158,10 @@ impl LeaseState {
 
     pub fn finish_recall(&mut self, number: u64) {
         self.pending_recalls.remove(&number);
+    }
+
+    pub fn has_pending_recalls(&self) -> bool {
+        !self.pending_recalls.is_empty()
     }
 
     pub fn has_finished_recalls(&self, last_number: u64) -> bool {
@@ -240,6 +271,10 @@ impl LeaseState {
             poll: None,
             subscription: None,
             shared_deadline: BootTime::default(),
+            is_reply_applied: false,
+            watch: None,
+            watch_time: None,
+            watch_refusal_count: 0,
             is_report_requested: false,
             report: None,
             issued_round: 0,
@@ -247,7 +282,7 @@ impl LeaseState {
             acknowledged_round: 0,
         });
         enrollment.is_report_requested |= reply.requests_report;
-        (enrollment.reply, enrollment.level) = (reply, level);
+        (enrollment.reply, enrollment.level, enrollment.is_reply_applied) = (reply, level, false);
         previous
     }
 
@@ -271,6 +306,7 @@ impl LeaseState {
             enrollment.issued_round = reply.round;
             enrollment.pending_rounds.push_back((reply.round, self.last_recall_number));
         }
+        enrollment.is_reply_applied = true;
         enrollment.poll = Some((enrollment.level, get_deadline(send_time, PAGE_LEASE_DURATION)));
         if reply.size.generation == self.known_size.generation {
             let deadline = get_deadline(send_time, reply.shared_subscription_time.min(PAGE_LEASE_DURATION));
@@ -279,33 +315,47 @@ impl LeaseState {
         self.extend_by_enrollment(now);
     }
 
-    /// Returns the subscriber of the next subscription, the coordinator's holders and clock at one instant, and when
-    /// the subscription is due.
-    pub fn plan_subscription(
-        &self,
-        client: ClientId,
-    ) -> Option<(Subscriber, (HolderDigest, BootTime), BootTime)> {
+    pub fn plan_subscription(&self, client: ClientId) -> Option<SubscriptionPlan> {
         let enrollment = self.enrollment.as_ref()?;
         let Enrollment { ref reply, level, .. } = *enrollment;
-        let sole_client = (!reply.is_shared).then_some(client);
-        let due_time = match enrollment.subscription {
+        let subscriber = Subscriber {
+            coordinator: reply.coordinator,
+            level,
+            sole_client: (!reply.is_shared).then_some(client),
+        };
+        let mut awaits_watch = false;
+        let (due_time, watch_time) = match enrollment.subscription {
             Some((last, send_time))
                 if last.level == level && self.can_apply_recalls() && !enrollment.is_report_requested =>
             {
-                let own_time = send_time + SUBSCRIPTION_INTERVAL;
-                let shared_time = enrollment
-                    .shared_deadline
-                    .0
-                    .saturating_sub(SHARED_SUBSCRIPTION_RESERVE.as_nanos() as u64);
-                if level == PageLeaseLevel::Size { own_time.max(BootTime(shared_time)) } else { own_time }
+                let mut due_time = send_time + SUBSCRIPTION_INTERVAL;
+                if level == PageLeaseLevel::Size {
+                    let reserve = SHARED_SUBSCRIPTION_RESERVE.as_nanos() as u64;
+                    due_time = due_time.max(BootTime(enrollment.shared_deadline.0.saturating_sub(reserve)));
+                }
+                match enrollment
+                    .watch
+                    .filter(|watch| watch.can_replace(subscriber, self.known_size.generation))
+                {
+                    Some(Watch { wait_end: Some(time), .. }) => {
+                        awaits_watch = true;
+                        (Some(due_time.max(time)), None)
+                    }
+                    Some(watch) if watch.get_level(send_time) == Some(level) => (None, None),
+                    Some(_) => (Some(send_time + SUBSCRIPTION_INTERVAL), None),
+                    None => (Some(due_time), enrollment.watch_time),
+                }
             }
-            _ => BootTime::default(),
+            _ => (Some(BootTime::default()), None),
         };
-        Some((
-            Subscriber { coordinator: reply.coordinator, level, sole_client },
-            (reply.holders, reply.time),
+        Some(SubscriptionPlan {
+            subscriber,
+            holders: reply.holders,
+            coordinator_time: reply.time,
             due_time,
-        ))
+            awaits_watch,
+            watch_time,
+        })
     }
 
     pub fn apply_subscription(&mut self, objects: ObjectReplies, now: BootTime) {
@@ -354,6 +404,12 @@ impl LeaseState {
             && enrollment.reply.enrollment_version <= holder_version
         {
             enrollment.subscription = Some((subscriber, send_time));
+            enrollment.watch.take_if(|watch| !watch.can_replace(subscriber, size.generation));
+            if enrollment.watch.is_none() {
+                enrollment
+                    .watch_time
+                    .get_or_insert(send_time + get_start_delay(enrollment.watch_refusal_count));
+            }
             if std::mem::take(&mut enrollment.is_report_requested) && subscriber.sole_client.is_none() {
                 enrollment.report = Some(SubscriptionReport { start_time: coordinator_time, size });
             }
@@ -362,8 +418,13 @@ impl LeaseState {
     }
 
     fn extend_by_enrollment(&mut self, now: BootTime) {
-        let Some(Enrollment { poll: Some(poll), subscription: Some(subscription), shared_deadline, .. }) =
-            self.enrollment
+        let Some(Enrollment {
+            poll: Some(poll),
+            subscription: Some(subscription),
+            shared_deadline,
+            watch,
+            ..
+        }) = self.enrollment
         else {
             return;
         };
@@ -371,6 +432,95 @@ impl LeaseState {
         let own_deadline = get_deadline(send_time, PAGE_LEASE_DURATION);
         self.extend_lease(PageLeaseLevel::Size, poll_deadline.min(shared_deadline), now);
         self.extend_lease(level.min(subscriber.level), poll_deadline.min(own_deadline), now);
+        if let Some(watch) = watch
+            && let Some(watch_level) = watch.get_level(send_time)
+        {
+            self.extend_lease(level.min(watch_level), poll_deadline.min(watch.deadline), now);
+        }
+    }
+
+    pub fn has_watch(&self) -> bool {
+        self.enrollment.as_ref().is_some_and(|enrollment| enrollment.watch.is_some())
+    }
+
+    /// Returns whether the next poll needs no answer without a recall.
+    pub fn permits_standing_poll(&self) -> bool {
+        self.has_watch()
+            && self.enrollment.as_ref().is_some_and(|enrollment| {
+                enrollment.is_reply_applied && Some(enrollment.level) == self.requested_level
+            })
+    }
+
+    /// Returns whether [`Self::extend_by_channel`] extends the level that the cache relies on.
+    pub fn is_covered_by_watch(&self) -> bool {
+        let Some(Enrollment {
+            poll: Some((level, _)),
+            subscription: Some((_, send_time)),
+            watch: Some(watch),
+            ..
+        }) = self.enrollment
+        else {
+            return false;
+        };
+        watch.get_level(send_time).min(Some(level)) >= self.used_level
+    }
+
+    /// Follows a [`SubscriptionPlan::watch_time`]. The watch has the known generation.
+    pub fn start_watch(&mut self, subscriber: Subscriber, now: BootTime) {
+        let Some(enrollment) = &mut self.enrollment else { return };
+        enrollment.watch_time = None;
+        enrollment.watch = Some(Watch {
+            subscriber,
+            generation: self.known_size.generation,
+            first_confirmation: None,
+            wait_end: Some(now + CONFIRMATION_TIMEOUT),
+            deadline: BootTime::default(),
+        });
+    }
+
+    /// `own_size` is the size that this client's own changes have reached.
+    pub fn apply_watch_event(&mut self, event: WatchEvent, own_size: SizeBound, now: BootTime) {
+        let Some(enrollment) = &mut self.enrollment else { return };
+        let Some(watch) = &mut enrollment.watch else { return };
+        let (size, ranges) = match event {
+            WatchEvent::Confirmed { size, uncounted_versions } => {
+                let is_counted = !uncounted_versions.contains(&enrollment.reply.enrollment_version);
+                watch.first_confirmation.get_or_insert(FirstConfirmation { time: now, is_counted });
+                (watch.wait_end, enrollment.watch_refusal_count) = (None, 0);
+                (size, Vec::new())
+            }
+            WatchEvent::Changed { size, ranges } => (size, ranges),
+            WatchEvent::Suspended => return watch.wait_end = Some(now),
+            WatchEvent::Ended => {
+                enrollment.watch_refusal_count += u32::from(watch.first_confirmation.is_none());
+                return self.end_watch();
+            }
+        };
+        let size = SizeBound { generation: watch.generation, size };
+        self.recall_growth(if size <= own_size { self.known_size } else { size }, ranges);
+    }
+
+    pub fn end_watch(&mut self) {
+        self.enrollment.iter_mut().for_each(|enrollment| enrollment.watch = None);
+    }
+
+    /// Applies the deadlines that a channel has granted to the standing poll and to the confirmed watch.
+    pub fn extend_by_channel(
+        &mut self,
+        poll_deadline: Option<BootTime>,
+        watch_deadline: Option<BootTime>,
+        now: BootTime,
+    ) {
+        let Some(enrollment) = &mut self.enrollment else { return };
+        if let Some(((_, known), deadline)) = enrollment.poll.as_mut().zip(poll_deadline) {
+            *known = deadline.max(*known);
+        }
+        if let Some((watch, deadline)) = enrollment.watch.as_mut().zip(watch_deadline) {
+            watch.deadline = deadline.max(watch.deadline);
+        }
+        if poll_deadline.or(watch_deadline).is_some() {
+            self.extend_by_enrollment(now);
+        }
     }
 
     /// Returns whether the coordinator protects all that was requested, so that earlier protection can end.

@@ -19,6 +19,7 @@ pub mod flash;
 pub mod history;
 pub mod import;
 pub mod inventory;
+pub mod lease_channel;
 pub mod metadata;
 pub mod object;
 pub mod page_lease;

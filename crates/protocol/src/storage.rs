@@ -23,6 +23,7 @@ use crate::coding::{
 use crate::history::{CommittedPrefix, Data, Extent, ObjectAttributes, WriteId, WriteTable};
 use crate::import::ProbeSource;
 use crate::inventory::FileLabel;
+use crate::lease_channel::{ChannelReply, PollChannel, RenewWatches, ReplicaReports};
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
 use crate::page_lease::{
     CoordinatorId, HolderDigest, ListOverwrites, Overwrite, PageOrdering, PollRecalls, PublishChange,
@@ -99,6 +100,10 @@ define_requests! {
         DecideWrite => (),
         // From other storage servers.
         FindFragment => FragmentPresence,
+        // From clients.
+        PollChannel => Option<ChannelReply>,
+        // From other storage servers.
+        RenewWatches => Option<ReplicaReports>,
     }
 }
 

@@ -23,6 +23,7 @@ use stripefs_protocol::archive::TierLocation;
 use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::metadata::FinalCounter;
 use stripefs_rpc::MetadataClient;
+use stripefs_rpc::Transport;
 use stripefs_source_tree::MemoryTree;
 use stripefs_storage::{PageLeaseDefect, StorageOptions, StorageServer};
 
@@ -30,6 +31,7 @@ use crate::administration::archive::HEALTHY_TIER;
 use crate::coding::draw_coding_policy;
 use crate::history::STRIPE_SIZE;
 use crate::platform::{Disk, DiskObserver, Executor, Host, Network, Process, Random};
+use crate::previous_leases::ChannelRefusingTransport;
 use crate::report::Recorder;
 use crate::space::draw_ample_capacity;
 use crate::{Defect, LoadOptions, Options, Violation};
@@ -301,6 +303,8 @@ impl Cluster {
             page_lease_defect: match self.defect {
                 Some(Defect::SkipPageRecallWait) => Some(PageLeaseDefect::SkipRecallWait),
                 Some(Defect::SkipSubscriptionHandover) => Some(PageLeaseDefect::SkipHandover),
+                Some(Defect::SkipWatchFence) => Some(PageLeaseDefect::SkipWatchFence),
+                Some(Defect::SkipWatchGeneration) => Some(PageLeaseDefect::SkipWatchGeneration),
                 Some(Defect::SkipChangeLog) => Some(PageLeaseDefect::SkipChangeLog),
                 _ => None,
             },
@@ -322,6 +326,7 @@ impl Cluster {
                 (process.get_runtime(), cluster.network.create_transport(host, &process));
             let addresses = list_metadata_addresses(cluster.metadata_count);
             let metadata = MetadataClient::new(runtime.clone(), transport.clone(), addresses);
+            let transport = cluster.refuse_channels_randomly(transport);
             let stores = disks.into_iter().map(|disk| disk as Arc<dyn Store>).collect();
             let reason = match StorageServer::start(runtime, transport, metadata, options, stores).await {
                 Ok(server) => {
@@ -341,6 +346,16 @@ impl Cluster {
         });
     }
 
+    fn refuse_channels_randomly(&self, inner: Arc<dyn Transport>) -> Arc<dyn Transport> {
+        if self.load.is_some() || !self.get_random().draw_bool(0.15) {
+            return inner;
+        }
+        Arc::new(ChannelRefusingTransport {
+            inner,
+            metadata_addresses: list_metadata_addresses(self.metadata_count),
+        })
+    }
+
     pub fn start_client(&self, host: Host, wait_policy: WaitPolicy) -> Client {
         self.start_process(host);
         self.add_client(host, wait_policy, None)
@@ -350,6 +365,8 @@ impl Cluster {
     pub fn add_client(&self, host: Host, wait_policy: WaitPolicy, mount_point: Option<String>) -> Client {
         let process = self.get_process(host);
         let transport = self.network.create_transport(host, &process);
+        let transport =
+            if mount_point.is_some() { self.refuse_channels_randomly(transport) } else { transport };
         let pid = self.client_processes.lock().len() as u32;
         self.client_processes.lock().push(process.clone());
         let description = ClientDescription { host_name: format!("{host:?}"), mount_point, pid };

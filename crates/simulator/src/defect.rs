@@ -31,6 +31,8 @@ pub enum Defect {
     SkipPageRecallWait,
     SkipSubscriptionHandover,
     SkipChangeLog,
+    SkipWatchFence,
+    SkipWatchGeneration,
     /// No client closes a session, which also releases the retained files of an expired one.
     SkipSessionClose,
     /// A restore of the metadata takes the tier for empty.

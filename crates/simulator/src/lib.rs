@@ -31,6 +31,7 @@ mod object_loss;
 mod old_state;
 mod overload;
 mod platform;
+mod previous_leases;
 mod report;
 mod restore;
 mod scenario;

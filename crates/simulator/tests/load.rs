@@ -6,6 +6,10 @@ fn run_load(load: LoadOptions, defect: Option<Defect>) -> Result<(), Violation> 
     run_seed(0, Options { load: Some(load), defect, ..Options::default() }).result
 }
 
+fn assert_scenario_passes(scenario: LoadScenario) {
+    assert_eq!(run_load(LoadOptions::new(scenario), None), Ok(()));
+}
+
 /// Panics with the message of an expected failure only for a violation that an overload explains, not for a wrong answer.
 fn assert_overload_is_survived(scenario: LoadScenario) {
     use Violation::{LowThroughput, NeedlessFailover, PersistentLoad, SlowCall};
@@ -14,6 +18,27 @@ fn assert_overload_is_survived(scenario: LoadScenario) {
         matches!(result, Err(LowThroughput(_) | NeedlessFailover(_) | PersistentLoad(_) | SlowCall(_)));
     assert!(!is_overload, "the overload has spread: {result:?}");
     assert_eq!(result, Ok(()));
+}
+
+#[test]
+fn many_idle_files_cost_as_much_as_one() {
+    assert_scenario_passes(LoadScenario::IdleFiles);
+}
+
+#[test]
+fn idle_files_cost_nothing_once_every_pair_of_nodes_has_one() {
+    let load = LoadOptions { client_count: 50, ..LoadOptions::new(LoadScenario::IdlePairs) };
+    assert_eq!(run_load(load, None), Ok(()));
+}
+
+#[test]
+fn load_subsides_after_the_leader_fails_beside_idle_files() {
+    assert_scenario_passes(LoadScenario::LeaderFailure);
+}
+
+#[test]
+fn load_subsides_after_all_mounts_restart() {
+    assert_scenario_passes(LoadScenario::ClientRestart);
 }
 
 #[test]

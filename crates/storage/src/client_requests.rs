@@ -245,7 +245,6 @@ impl Token {
     pub fn finish_request(self, driver: &mut Driver, result: Result<Reply, StorageError>) {
         let Self { responder, continuation } = self;
         let (target, replica, now) = (&driver.target, driver.id, driver.conditions.now);
-        let subscriptions = driver.subscriptions.list_unexpired(now);
         let (continuation, mut reply) = match (continuation, result) {
             (Continuation::Mutate(change), Ok(Reply::Mutated { offset })) => {
                 if let Some(ClientChange {
@@ -271,6 +270,7 @@ impl Token {
                 }
                 let clock = target.node.get_clock();
                 let has_shared_overwrites = now < driver.overwrite_report_end;
+                let subscriptions = driver.subscriptions.list_unexpired(now);
                 let response = MutateResponse { offset, clock, has_shared_overwrites, subscriptions };
                 return responder.respond::<Mutate>(Ok(response));
             }
@@ -307,7 +307,7 @@ impl Token {
         if let (Continuation::Read(read), Reply::Readable { required, .. }) = (&continuation, &reply) {
             return read.handle_confirmation(target, *required, uncommitted, responder);
         }
-        let target = target.clone();
+        let (target, subscriptions) = (target.clone(), driver.subscriptions.list_unexpired(now));
         // One thread reads and replies, which saves a hop back to a task.
         let is_shard_listing = matches!(continuation, Continuation::ListReferences(_, Some(_)));
         let queue = if is_shard_listing { &target.listing_reads } else { &target.reads };

@@ -155,6 +155,7 @@ impl Driver {
     }
 
     fn perform_outputs(&mut self) {
+        self.subscriptions.report_state(self.replica.get_state());
         while let Some(output) = self.replica.poll_output() {
             match output {
                 Output::Persist(record) => self.submit_record(record),
@@ -196,6 +197,7 @@ impl Driver {
             self.target.damage.add_damaged_entries(self.id, &activation.entries);
         }
         self.prepare_staged_writes(&record);
+        self.subscriptions.report_record(&record);
         self.submitted_count += 1;
         let slot = self.slot.clone();
         let load = RecordLoad::new(&record, self.conditions.now);

@@ -58,6 +58,10 @@ pub enum PageLeaseDefect {
     SkipHandover,
     /// A primary does not remember the changes that a dead writer has not published.
     SkipChangeLog,
+    /// A member that a later epoch has fenced keeps confirming its watches.
+    SkipWatchFence,
+    /// A watch outlasts its generation.
+    SkipWatchGeneration,
 }
 
 impl StorageOptions {

@@ -32,7 +32,11 @@ impl ReadOnlyLease {
         self.epochs.write().remove(&replica);
     }
 
+    pub fn is_read_only(&self, replica: ReplicaId, epoch: Epoch) -> bool {
+        self.epochs.read().get(&replica) == Some(&epoch)
+    }
+
     pub fn has_expired(&self, replica: ReplicaId, epoch: Epoch, now: BootTime) -> bool {
-        now > *self.end.read() && self.epochs.read().get(&replica) == Some(&epoch)
+        now > *self.end.read() && self.is_read_only(replica, epoch)
     }
 }

@@ -12,6 +12,7 @@ use stripefs_protocol::backing::{FillObject, MapBacking, MapReplica};
 use stripefs_protocol::coding::{Content, FreeFragments, FreeSurplusFragment, LocateFragments, SyncShard};
 use stripefs_protocol::history::{Entry, Mutation};
 use stripefs_protocol::inventory::FileLabel;
+use stripefs_protocol::lease_channel::{ChannelCommand, RenewWatches};
 use stripefs_protocol::metadata::DiskHealth;
 use stripefs_protocol::metadata::{MetadataError, ReportStop, Traffic};
 use stripefs_protocol::page_lease::{CoordinatorId, Footprint, PeerEnvelope, SubscriptionHandover};
@@ -83,7 +84,7 @@ impl StorageServer {
         let link = Link::start(&runtime, options.bandwidth_limit);
         let node = Arc::new(Node {
             start_time,
-            coordinators: Coordinators::new(runtime.clone(), coordinator, &options),
+            coordinators: Coordinators::new(runtime.clone(), transport.clone(), coordinator, &options),
             runtime: runtime.clone(),
             shard_client: ShardClient::new(runtime.clone(), transport.clone()),
             transport,
@@ -241,6 +242,9 @@ impl StorageServer {
                         driver.update_groups(&mut configure);
                         driver.subscriptions.begin_epoch(&configure.configuration);
                         target.node.read_only_lease.record_configuration(driver.id, &configure);
+                        if configure.is_read_only {
+                            driver.subscriptions.end_all_watches();
+                        }
                         let continuation =
                             Continuation::Configure { max_history_bytes: configure.max_history_bytes };
                         let token = Token { responder, continuation };
@@ -396,6 +400,15 @@ impl Service for StorageServer {
             StorageRequest::PollRecalls(call) if is_signed(&call.capability) => {
                 self.node.coordinators.poll_recalls(call, responder)
             }
+            StorageRequest::PollChannel(call)
+                if call
+                    .commands
+                    .iter()
+                    .filter_map(|(_, command)| ChannelCommand::get_capability(command))
+                    .all(is_signed) =>
+            {
+                self.node.coordinators.poll_channel(call, responder)
+            }
             StorageRequest::ReleasePageLease(call) if is_signed(&call.capability) => {
                 self.node.coordinators.release_lease(call, responder)
             }
@@ -407,6 +420,7 @@ impl Service for StorageServer {
             StorageRequest::ExtendDeadline(_)
             | StorageRequest::DecideWrite(_)
             | StorageRequest::PollRecalls(_)
+            | StorageRequest::PollChannel(_)
             | StorageRequest::ReleasePageLease(_)
             | StorageRequest::PublishChange(_) => {
                 respond_with_error(responder, StorageError::PermissionDenied)
@@ -447,6 +461,14 @@ impl Service for StorageServer {
                 );
             }
             _ if peer.role != Role::Server => respond_with_error(responder, StorageError::PermissionDenied),
+            StorageRequest::RenewWatches(call) => {
+                let links = &self.node.coordinators.incoming_links;
+                responder.respond::<RenewWatches>(Ok(links.renew_watches(
+                    &self.node.runtime,
+                    &self.targets,
+                    call,
+                )))
+            }
             StorageRequest::ProbeServer(ProbeServer { address }) => {
                 let reply = self.node.transport.call(address, stripefs_rpc::Lane::Control, ReadClock);
                 self.node

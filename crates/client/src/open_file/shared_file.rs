@@ -25,7 +25,7 @@ impl SharedFile for OpenFile {
     }
 
     fn notify_lease_change(&self) {
-        self.lease_changed.notify_waiters();
+        self.update_page_lease();
     }
 }
 

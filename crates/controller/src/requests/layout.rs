@@ -11,7 +11,8 @@ use stripefs_planning::failover::is_epoch_stale;
 use stripefs_planning::groups::{SHARED_WRITER_COUNT, get_growth_threshold, may_be_whole_file, needs_groups};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::coding::GroupThreshold;
-use stripefs_protocol::metadata::{FileError, GetLayout, LayoutGrant, MetadataError, Route};
+use stripefs_protocol::lease_channel::{CoordinatorList, MAX_COORDINATOR_COUNT};
+use stripefs_protocol::metadata::{FileError, GetLayout, LayoutGrant, MetadataError, Route, ServerState};
 
 use crate::Controller;
 use crate::reconciler::{Demand, Mailbox, Progress};
@@ -272,6 +273,22 @@ impl Controller {
                 .get_or_insert_with(|| Subscription::new(self.submit_demands(file, [Demand::Check], None)));
             self.run_until_stopped(subscription.wait_for_progress()).await?;
         }
+    }
+
+    /// Returns the same few running servers to every client, since a change is published to each one in use.
+    pub fn list_coordinators(&self) -> CoordinatorList {
+        let cluster = self.cluster.read();
+        let mut servers = Vec::from_iter(
+            cluster
+                .servers
+                .iter()
+                .filter(|(_, server)| server.is_up && server.record.state != ServerState::Removed),
+        );
+        // Neighboring IDs often share a failure domain.
+        servers.sort_by_key(|(id, server)| {
+            (server.record.state != ServerState::Active, id.0.wrapping_mul(0x9E37_79B9))
+        });
+        servers.iter().take(MAX_COORDINATOR_COUNT).map(|(_, server)| server.record.address).collect()
     }
 
     pub fn notify_owner_changed(self: &Arc<Self>, file: FileId) {

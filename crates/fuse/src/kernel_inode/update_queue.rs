@@ -14,13 +14,15 @@ use super::KernelInode;
 const MAX_RUNNING_UPDATE_COUNT: usize = 16;
 /// Well below the time for which other mounts wait past the end of a lease.
 const INFLATION_DELAY: Duration = Duration::from_millis(250);
-/// An update that takes longer waits for unreachable servers, and must not delay other files.
-const PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// An update that takes longer waits for unreachable servers, and must not delay other files. Busy servers take less,
+/// since they would otherwise get ever more updates at once.
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 static UPDATE_PERMITS: Semaphore = Semaphore::const_new(MAX_RUNNING_UPDATE_COUNT);
 
 impl KernelInode {
     pub(super) fn dequeue_update(&self) {
+        self.lease.get().inspect(|lease| lease.prioritize_renewal());
         if std::mem::take(&mut self.state.lock().is_update_queued) {
             self.state_change.notify_waiters();
         }

@@ -409,15 +409,4 @@ impl PageCache for RecallHandler {
             }
         })
     }
-
-    fn evict_lease(&self) -> BoxFuture<'static, ()> {
-        let inode = self.0.upgrade();
-        Box::pin(async move {
-            if let Some(inode) = inode {
-                inode.change_state(CacheState::evict_lease);
-                // After a failed step, the lease is kept.
-                _ = inode.wait_until(|state| !state.is_inflation_pending()).await;
-            }
-        })
-    }
 }

@@ -53,8 +53,6 @@ pub(super) struct Users {
     /// Until then the mount takes no lease for the size alone, because its queries have delayed other mounts' changes,
     /// or because an object is lost.
     pub(super) lease_backoff_deadline: Option<Instant>,
-    /// The mount has too many leases at coordinators, so it takes none for the size alone until the last close.
-    pub(super) is_lease_evicted: bool,
     /// A write has appended, although its descriptor was opened without `O_APPEND`.
     pub(super) has_appended: bool,
 }
@@ -126,8 +124,7 @@ impl Users {
 
     pub(super) fn permit_inflation(&self) -> bool {
         let has_remote_writers = self.has_recall_during_write && !self.has_readers();
-        let avoids_lease = self.is_lease_evicted || self.lease_backoff_deadline.is_some();
-        (self.has_concurrent_writers || has_remote_writers || avoids_lease)
+        (self.has_concurrent_writers || has_remote_writers || self.lease_backoff_deadline.is_some())
             && !self.has_pages
             && !self.has_appenders()
     }

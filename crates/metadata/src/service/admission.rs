@@ -110,6 +110,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | LayoutRequest::ListFreedErasures(_)
             | LayoutRequest::ResetTimes(_)
             | LayoutRequest::CompleteAppend(_)
+            | LayoutRequest::ListCoordinators(_)
             | LayoutRequest::GetArchiveState(_),
         )
         | MetadataRequest::Lease(LeaseRequest::RenewLeases(_) | LeaseRequest::RequestSeal(_))

@@ -375,6 +375,9 @@ impl Leader {
             LayoutRequest::CompleteAppend(CompleteAppend { file }) => {
                 encode_response::<CompleteAppend>(self.controller.complete_append(file).await?)
             }
+            LayoutRequest::ListCoordinators(_) => encode_response::<
+                stripefs_protocol::lease_channel::ListCoordinators,
+            >(self.controller.list_coordinators()),
             LayoutRequest::SetStriping(request) => {
                 let file = request.file;
                 self.commit_change::<()>(Change::SetStriping(request)).await?;

@@ -11,6 +11,7 @@ use stripefs_layout::{
 use super::{ArchiveState, GetArchiveState, MetadataError, MetadataRequest, RequestId, RestoreFile, User};
 use crate::coding::{CodingGroup, GroupThreshold};
 use crate::history::WriteId;
+use crate::lease_channel::{CoordinatorList, ListCoordinators};
 use crate::object::ReplicaLocation;
 use crate::{AccessMode, Capability, OpenPermit, define_requests};
 
@@ -26,6 +27,7 @@ define_requests! {
         ListFreedErasures => FreedErasures,
         ResetTimes => Option<super::Attributes>,
         CompleteAppend => Option<LostOverflow>,
+        ListCoordinators => CoordinatorList,
     }
 }
 

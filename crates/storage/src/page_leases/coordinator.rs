@@ -19,9 +19,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a holder gets for a requested report before another one is asked.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(200);
 
-pub(super) enum Output<T> {
-    Recalls(T, Recalls),
-    Expired(T),
+pub(super) trait PollToken {
+    /// Returns `Some` for a poll that is held until it has a recall. Its holder lasts at least until that time.
+    fn get_standing_expiry(&self) -> Option<BootTime>;
+}
+
+pub(super) enum Output<P, T> {
+    /// `None` if the holder has expired.
+    Recalls(P, Option<Recalls>),
     /// With a size that every holder knows.
     Published(T, SizeBound),
 }
@@ -60,9 +65,10 @@ struct SkippedHolder {
     deadline: BootTime,
 }
 
-pub(super) struct Coordinator<T> {
+/// `P` is the token of a poll, and `T` that of a publication.
+pub(super) struct Coordinator<P, T> {
     id: CoordinatorId,
-    holders: BTreeMap<HolderId, Holder<T>>,
+    holders: BTreeMap<HolderId, Holder<P>>,
     /// The number of unreleased holders of each client.
     holder_counts: BTreeMap<ClientId, usize>,
     digest: HolderDigest,
@@ -84,10 +90,10 @@ pub(super) struct Coordinator<T> {
     /// The newest report.
     report: Option<SubscriptionReport>,
     next_report_request_time: BootTime,
-    pub outputs: Vec<Output<T>>,
+    pub outputs: Vec<Output<P, T>>,
 }
 
-impl<T> Coordinator<T> {
+impl<P: PollToken, T> Coordinator<P, T> {
     pub fn new(id: CoordinatorId, now: BootTime) -> Self {
         Self {
             id,
@@ -116,12 +122,26 @@ impl<T> Coordinator<T> {
         self.holders.is_empty()
     }
 
-    pub fn handle_poll(&mut self, token: T, poll: PollRecalls, now: BootTime) {
+    /// Returns `false` if only the expiry of a standing poll needs [`Self::handle_tick`].
+    pub fn needs_ticks(&self) -> bool {
+        !self.skipped_holders.is_empty() || self.holders.values().any(|holder| !holder.is_standing())
+    }
+
+    /// Returns a size that no holder's lease is extended without.
+    pub fn get_recalled_size(&self) -> SizeBound {
+        self.size
+    }
+
+    pub fn get_digest(&self) -> HolderDigest {
+        self.digest
+    }
+
+    pub fn handle_poll(&mut self, token: P, poll: PollRecalls, now: BootTime) {
         let progress = poll.progress.filter(|progress| progress.coordinator == self.id);
         let report = progress.and_then(|progress| progress.report).filter(|report| report.start_time <= now);
         let is_new = !self.holders.contains_key(&poll.holder);
         if is_new && progress.is_some() {
-            return self.outputs.push(Output::Expired(token));
+            return self.outputs.push(Output::Recalls(token, None));
         } else if is_new {
             *self.holder_counts.entry(poll.holder.client).or_default() += 1;
             let HolderDigest { version, count, checksum } = self.digest;
@@ -189,8 +209,9 @@ impl<T> Coordinator<T> {
             if holder.round_deadline.take_if(|deadline| *deadline <= now).is_some() {
                 self.awaited_holders.remove(&id);
             }
-            expired_holders.extend((holder.expiry <= now).then_some(id));
+            expired_holders.extend((holder.get_expiry() <= now).then_some(id));
             if let Some((_, arrival_time)) = holder.poll
+                && !holder.is_standing()
                 && (now - arrival_time >= POLL_INTERVAL
                     || (holder.level == PageLeaseLevel::Size && std::mem::take(&mut needs_report)))
             {
@@ -289,7 +310,7 @@ impl<T> Coordinator<T> {
             if has_new_size || !ranges.is_empty() {
                 ranges.append(&mut holder.unacknowledged_ranges);
                 holder.unacknowledged_ranges = coalesce_ranges(ranges);
-                (holder.round, holder.round_deadline) = (self.round, Some(holder.expiry));
+                (holder.round, holder.round_deadline) = (self.round, Some(holder.get_expiry()));
                 recalled_holders.push(id);
             }
         }
@@ -298,11 +319,15 @@ impl<T> Coordinator<T> {
     }
 
     /// Answers the poll of the holder `id`, if one is held.
-    fn answer_poll(&mut self, id: HolderId, now: BootTime) {
+    pub fn answer_poll(&mut self, id: HolderId, now: BootTime) {
         let (is_shared, needs_report) = (self.is_shared(), self.needs_report(now));
         let Some(holder) = self.holders.get_mut(&id) else { return };
+        let requests_report = needs_report
+            && !holder.is_released
+            && holder.level == PageLeaseLevel::Size
+            && !holder.is_standing();
+        holder.expiry = holder.get_expiry();
         let Some((token, arrival_time)) = holder.poll.take() else { return };
-        let requests_report = needs_report && !holder.is_released && holder.level == PageLeaseLevel::Size;
         if requests_report {
             self.next_report_request_time = now + REPORT_TIMEOUT;
         }
@@ -321,11 +346,23 @@ impl<T> Coordinator<T> {
             shared_subscription_time: expiry - arrival_time,
             requests_report,
         };
-        self.outputs.push(Output::Recalls(token, recalls));
+        self.outputs.push(Output::Recalls(token, Some(recalls)));
     }
 }
 
-impl<T> Holder<T> {
+impl<T: PollToken> Holder<T> {
+    fn get_standing_expiry(&self) -> Option<BootTime> {
+        self.poll.as_ref()?.0.get_standing_expiry()
+    }
+
+    fn is_standing(&self) -> bool {
+        self.get_standing_expiry().is_some()
+    }
+
+    fn get_expiry(&self) -> BootTime {
+        self.expiry.max(self.get_standing_expiry().unwrap_or_default())
+    }
+
     fn new(level: PageLeaseLevel, enrollment_version: u64) -> Self {
         Self {
             level,

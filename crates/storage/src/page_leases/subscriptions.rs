@@ -6,14 +6,17 @@ use std::ops::Range;
 use std::time::Duration;
 
 use stripefs_layout::{BootTime, ClientId, Epoch, ReplicaId};
-use stripefs_protocol::history::ObjectState;
+use stripefs_protocol::history::{Entry, Mutation, ObjectState};
+use stripefs_protocol::lease_channel::ReplicaWatch;
 use stripefs_protocol::object::{ObjectConfiguration, PriorWriteSet};
 use stripefs_protocol::page_lease::*;
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage};
 use stripefs_protocol::storage::StorageError;
 use stripefs_protocol::timing::{PAGE_LEASE_DURATION, WRITE_ATTEMPT_LIFETIME};
+use stripefs_replication::{Record, ReplicaState};
 
 use super::OverwriteLog;
+use super::replica_watches::Watch;
 use crate::client_requests::ClientChange;
 use crate::{PageLeaseDefect, StorageOptions};
 
@@ -56,7 +59,13 @@ pub(crate) struct Subscriptions {
     forgotten_expiry: BootTime,
     skips_handover: bool,
     skips_change_log: bool,
+    skips_watch_fence: bool,
+    skips_watch_generation: bool,
     expiries: BTreeMap<Option<Subscriber>, BootTime>,
+    /// Each extends an entry of `expiries` until its link expires.
+    watches: BTreeMap<Subscriber, Vec<Watch>>,
+    /// The committed size that the watches know.
+    reported_size: u64,
     /// Has each coordinator of `expiries`.
     holders: BTreeMap<CoordinatorId, Holders>,
     /// The epoch that this replica was last told to activate.
@@ -78,7 +87,11 @@ impl Subscriptions {
             forgotten_expiry: start_time + PAGE_LEASE_DURATION,
             skips_handover: options.has_defect(PageLeaseDefect::SkipHandover),
             skips_change_log: options.has_defect(PageLeaseDefect::SkipChangeLog),
+            skips_watch_fence: options.has_defect(PageLeaseDefect::SkipWatchFence),
+            skips_watch_generation: options.has_defect(PageLeaseDefect::SkipWatchGeneration),
             expiries,
+            watches: BTreeMap::new(),
+            reported_size: 0,
             holders: BTreeMap::new(),
             configured_epoch,
             prior_write_sets,
@@ -97,7 +110,10 @@ impl Subscriptions {
     }
 
     fn remove_expired(&mut self, now: BootTime) {
-        self.expiries.retain(|_, expiry| now < *expiry);
+        self.end_watches(|watch| watch.get_expiry() <= now);
+        self.expiries.retain(|subscriber, expiry| {
+            now < *expiry || subscriber.is_some_and(|subscriber| self.watches.contains_key(&subscriber))
+        });
         self.holders
             .retain(|id, _| self.expiries.keys().flatten().any(|subscriber| subscriber.coordinator == *id));
     }
@@ -112,7 +128,10 @@ impl Subscriptions {
     }
 
     pub fn list_unexpired(&self, now: BootTime) -> Vec<Subscription> {
-        let known = self.expiries.iter().map(|(&subscriber, &expiry)| (subscriber, expiry));
+        let known = self.expiries.iter().map(|(&subscriber, &expiry)| {
+            let watches = subscriber.and_then(|subscriber| self.watches.get(&subscriber));
+            (subscriber, watches.into_iter().flatten().map(Watch::get_expiry).fold(expiry, Ord::max))
+        });
         known
             .chain([(None, self.get_unknown_expiry())])
             .filter(|(_, expiry)| now < *expiry)
@@ -153,6 +172,48 @@ impl Subscriptions {
     pub fn add_subscriber(&mut self, call: &Subscribe, now: BootTime) {
         self.remove_expired(now);
         self.extend_expiry(Some(call.subscriber), call.holders, now + PAGE_LEASE_DURATION);
+    }
+
+    pub(super) fn add_watch(&mut self, request: &ReplicaWatch, watch: Watch, now: BootTime) {
+        self.remove_expired(now);
+        self.extend_expiry(Some(request.subscriber), request.holders, now);
+        self.watches.entry(request.subscriber).or_default().push(watch);
+    }
+
+    /// Their subscriptions then expire like any other.
+    pub(super) fn end_watches(&mut self, has_ended: impl Fn(&Watch) -> bool) {
+        self.watches.retain(|subscriber, watches| {
+            for watch in watches.extract_if(.., |watch| has_ended(watch)) {
+                let expiry = self.expiries.entry(Some(*subscriber)).or_default();
+                *expiry = watch.end_watch().max(*expiry);
+            }
+            !watches.is_empty()
+        });
+    }
+
+    pub fn end_all_watches(&mut self) {
+        self.end_watches(|_| true);
+    }
+
+    /// Precedes every message and reply that follows from `state`.
+    pub fn report_state(&mut self, state: &ReplicaState) {
+        if !self.skips_watch_fence {
+            self.end_watches(|watch| watch.epoch != state.fenced_epoch);
+        }
+        let size = state.committed.attributes.size;
+        if std::mem::replace(&mut self.reported_size, size) != size {
+            let watches = self.watches.values().flatten().filter(|watch| watch.is_primary);
+            watches.for_each(|watch| watch.report_size(size));
+        }
+    }
+
+    /// Precedes the storing of `record`.
+    pub fn report_record(&mut self, record: &Record) {
+        if let Record::Append(Entry { mutation: Mutation::ChangeGeneration(change), .. }) = record
+            && !self.skips_watch_generation
+        {
+            self.end_watches(|watch| watch.generation < change.generation);
+        }
     }
 
     /// Precedes the confirmation of `call`, like [`Self::add_subscriber`].
@@ -223,14 +284,27 @@ impl Subscriptions {
         }
     }
 
-    /// Precedes the reply to a mutation.
+    /// Precedes the listing of the subscriptions for the reply to a mutation.
     pub fn record_change(&mut self, client: ClientId, range: Range<u64>, now: BootTime) {
-        let Some(log) = self.log.as_mut().filter(|_| !self.skips_change_log) else { return };
+        if self.skips_change_log {
+            return;
+        }
+        self.end_watches(|watch| watch.get_expiry() <= now);
         let has_pages = |subscriber: Subscriber| subscriber.level >= PageLeaseLevel::Pages;
-        if !self
-            .expiries
-            .iter()
-            .any(|(subscriber, expiry)| now < *expiry && subscriber.is_some_and(has_pages))
+        let mut is_watched = false;
+        for (subscriber, watches) in self.watches.iter().filter(|(subscriber, _)| has_pages(**subscriber)) {
+            is_watched = true;
+            if subscriber.sole_client != Some(client) && !range.is_empty() {
+                let watches = watches.iter().filter(|watch| watch.is_primary);
+                watches.for_each(|watch| watch.report_range(client, range.clone()));
+            }
+        }
+        let Some(log) = self.log.as_mut() else { return };
+        if !is_watched
+            && !self
+                .expiries
+                .iter()
+                .any(|(subscriber, expiry)| now < *expiry && subscriber.is_some_and(has_pages))
         {
             return self.log = None;
         }

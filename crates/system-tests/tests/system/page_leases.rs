@@ -1,5 +1,7 @@
 //! No mount caches a page or a size that a returned change has replaced, and few messages achieve that.
 
+mod idle_leases;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -8,7 +10,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use stripefs_client::*;
-use stripefs_protocol::metadata::{MetadataRequest, SessionRequest};
+use stripefs_protocol::metadata::{LayoutRequest, MetadataRequest, SessionRequest};
 use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
 use stripefs_protocol::timing::{PAGE_LEASE_DURATION, PAGE_LEASE_MARGIN, SILENCE_TIMEOUT};
 use tokio::time::{Instant, sleep};
@@ -78,6 +80,22 @@ struct Mount {
 impl Mount {
     async fn start(cluster: &Cluster) -> Self {
         let (client, link) = cluster.start_mount();
+        Self::start_on(client, link).await
+    }
+
+    /// Like a mount of the previous release, for the next five seconds at least.
+    async fn start_without_channel(cluster: &Cluster) -> Self {
+        let (client, link) = cluster.start_mount();
+        link.set_interceptor(|request| match request {
+            Request::Metadata(MetadataRequest::Layout(LayoutRequest::ListCoordinators(_))) => {
+                Fault::UnknownRequest
+            }
+            _ => Fault::None,
+        });
+        Self::start_on(client, link).await
+    }
+
+    async fn start_on(client: Client, link: Arc<Link>) -> Self {
         client.open_session().await.unwrap();
         sleep(PROMPT_REPLY_TIME).await;
         let (file, content) = (open_striped(&client, 3).await, Arc::<Mutex<Content>>::default());
@@ -115,10 +133,10 @@ fn count_requests(link: &Link, is_counted: fn(&Request) -> bool) -> Arc<AtomicUs
 }
 
 fn is_lease_request(request: &Request) -> bool {
-    use StorageRequest::{PollRecalls, PublishChange, Subscribe};
+    use StorageRequest::{PollChannel, PollRecalls, PublishChange, Subscribe};
     matches!(
         request,
-        Request::Storage(Subscribe(_) | PollRecalls(_) | PublishChange(_))
+        Request::Storage(Subscribe(_) | PollRecalls(_) | PollChannel(_) | PublishChange(_))
             | Request::Metadata(MetadataRequest::Session(
                 SessionRequest::AcquirePageLease(_) | SessionRequest::WaitForPageRecalls(_)
             ))
@@ -544,11 +562,22 @@ async fn a_punch_past_the_end_recalls_the_pages_that_a_running_truncate_has_remo
 }
 
 async fn find_coordinator(mount: &Mount) -> SocketAddr {
-    let Ok(StripingReport::File { objects, .. }) = mount.client.get_striping(mount.file.get_id()).await
-    else {
-        panic!("the file has no layout")
-    };
-    objects[0].replicas[0].location.address
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    mount.link.set_interceptor(move |request| {
+        if let Request::Storage(StorageRequest::Subscribe(call)) = request {
+            _ = sender.send(call.subscriber.coordinator.address);
+        }
+        Fault::None
+    });
+    // All leases of a client have one coordinator.
+    let lease =
+        mount.file.create_page_lease(Arc::new(Kernel { file: mount.file.clone(), content: Arc::default() }));
+    let lease = lease.unwrap();
+    lease.acquire(PageLeaseLevel::Size).await.unwrap();
+    lease.release();
+    sleep(4 * INVALIDATION_TIME).await;
+    mount.link.clear_interceptor();
+    receiver.recv().await.unwrap()
 }
 
 #[tokio::test(start_paused = true)]
@@ -594,7 +623,9 @@ async fn a_delayed_poll_does_not_revive_an_expired_holder() {
     let closed_mount = Mount::start(&cluster).await;
     sleep_seconds(1).await;
     closed_mount.link.set_interceptor(|request| match request {
-        Request::Storage(StorageRequest::PollRecalls(_)) => Fault::Delay(Duration::from_secs(6)),
+        Request::Storage(StorageRequest::PollRecalls(_) | StorageRequest::PollChannel(_)) => {
+            Fault::Delay(Duration::from_secs(6))
+        }
         _ => Fault::None,
     });
     sleep_seconds(1).await;
@@ -608,7 +639,11 @@ async fn a_delayed_poll_does_not_revive_an_expired_holder() {
 #[tokio::test(start_paused = true)]
 async fn a_release_during_a_poll_ends_the_task_of_the_lease() {
     let cluster = Cluster::start().await;
-    let (_writer, _, Mount { link, lease, .. }) = start_writer_and_mount(&cluster).await;
+    let (writer, _) = cluster.open_file().await;
+    writer.write_at(0, create_data(1, 10)).await.unwrap();
+    // Without a channel, the task sends its polls by itself.
+    let Mount { link, lease, file: _file, .. } = Mount::start_without_channel(&cluster).await;
+    lease.acquire(PageLeaseLevel::Pages).await.unwrap();
     let lease = Arc::new(lease);
     let mut unreleased_lease = Some(lease.clone());
     link.set_interceptor(move |request| {
@@ -870,54 +905,6 @@ async fn a_holder_learns_of_a_stalled_append_that_the_leader_has_completed() {
     sleep(PAGE_LEASE_DURATION).await;
     assert_eq!(mount.get_size(), 1 + RECORD_LENGTH);
     assert_eq!(mount.lease.get_size().await, Ok(1 + RECORD_LENGTH));
-}
-
-/// Needs its lease only until that is evicted.
-#[derive(Default)]
-struct EvictableCache(Mutex<Option<PageLease>>);
-
-impl PageCache for EvictableCache {
-    fn invalidate(&self, _: PageRecall) -> BoxFuture<'static, ()> {
-        Box::pin(async {})
-    }
-
-    fn evict_lease(&self) -> BoxFuture<'static, ()> {
-        self.0.lock().take();
-        Box::pin(async {})
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_bounded_number_of_leases_leaves_the_leader_for_coordinators() {
-    const EXCESS_COUNT: usize = 20;
-    let cluster = Cluster::start().await;
-    let (client, link) = cluster.start_mount();
-    client.open_session().await.unwrap();
-    sleep(PROMPT_REPLY_TIME).await;
-    let mut files = Vec::new();
-    for index in 0..MAX_COORDINATED_LEASE_COUNT + EXCESS_COUNT {
-        let file =
-            client.open_path(ROOT, &format!("/{index}"), &OpenOptions::for_creating(0o644)).await.unwrap();
-        let cache = Arc::<EvictableCache>::default();
-        let lease = file.create_page_lease(cache.clone()).unwrap();
-        lease.acquire(PageLeaseLevel::Size).await.unwrap();
-        *cache.0.lock() = Some(lease);
-        file.write_at(0, create_data(1, 1)).await.unwrap();
-        files.push((file, cache));
-    }
-    let count_evictions = || files.iter().filter(|(_, cache)| cache.0.lock().is_none()).count();
-    link.set_interceptor(|request| match request {
-        Request::Metadata(_) => Fault::Refuse,
-        _ => Fault::None,
-    });
-    sleep(PAGE_LEASE_DURATION / 4).await;
-    assert_eq!(count_evictions(), 0);
-    sleep(PAGE_LEASE_DURATION).await;
-    assert_eq!(count_evictions(), EXCESS_COUNT);
-    link.clear_interceptor();
-    cluster.restart_metadata();
-    sleep_seconds(5).await;
-    assert_eq!(count_evictions(), EXCESS_COUNT);
 }
 
 #[tokio::test(start_paused = true)]

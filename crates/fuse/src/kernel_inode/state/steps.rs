@@ -289,17 +289,6 @@ impl CacheState {
         self.wants_inflation()
     }
 
-    pub(crate) fn evict_lease(&mut self) {
-        self.users.is_lease_evicted = self.has_handles();
-    }
-
-    /// Returns whether the size is about to be inflated, by steps that need no lease.
-    pub(crate) fn is_inflation_pending(&self) -> bool {
-        self.has_handles()
-            && self.wants_inflation()
-            && if self.is_inflated { self.has_update() } else { !self.has_update() && !self.is_update_queued }
-    }
-
     fn record_query_duration(&mut self, now: Instant) {
         let duration = self.query_start_time.take().map_or(Duration::ZERO, |time| now - time);
         self.slow_query_duration = if duration < SLOW_QUERY_DURATION {

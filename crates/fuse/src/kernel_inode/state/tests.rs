@@ -472,20 +472,6 @@ fn consecutive_slow_queries_suspend_the_lease() {
 }
 
 #[test]
-fn an_evicted_lease_is_returned_unless_an_append_needs_it() {
-    for (usage, is_returned) in
-        [(HandleUse::Read, true), (HandleUse::Write, true), (HandleUse::Append, false)]
-    {
-        let mut driver = Driver::open(usage, 4);
-        driver.state.evict_lease();
-        assert_eq!(driver.state.is_inflation_pending(), is_returned);
-        assert_eq!(driver.run_steps(), Vec::from_iter(is_returned.then_some(Step::Inflate)));
-        assert!(!driver.state.is_inflation_pending());
-        assert_eq!(driver.state.has_lease(), !is_returned);
-    }
-}
-
-#[test]
 fn earlier_forced_reply_does_not_hide_the_inflation_of_a_lost_lease() {
     let mut driver = Driver::open(HandleUse::Write, 4);
     driver.state.add_lock_holder(LockHolder::Truncate, CALL.request_id);
