@@ -184,6 +184,9 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         }
         Session(SessionRequest::ReportSlowCalls(request)) => check_slow_calls(request),
         Session(SessionRequest::ReportJobs(request)) => check_jobs(request),
+        Session(SessionRequest::AcknowledgePageRecalls(request)) => {
+            check_limit("recall count", request.recalls.len(), 2 * MAX_LAYOUT_LOCK_COUNT)
+        }
         Session(SessionRequest::PollSession(request)) => check_poll(request),
         Administration(AdministrationRequest::SetJobLimits(request)) => {
             check_limit("weight", request.weight.unwrap_or(0).into(), JobShare::MAX_WEIGHT.into())

@@ -79,10 +79,17 @@ pub(crate) struct Sessions {
     pub(crate) layout_locks: Mutex<LayoutLockTable>,
     /// A writer waits for the next renewal, which acknowledges the recall of a page lease.
     recall_acknowledged: Notify,
+    /// The same event, for the task that sends the acknowledgement ahead of that renewal.
+    recall_finished: Notify,
     quota_revision: parking_lot::RwLock<QuotaRevision>,
 }
 
 impl Sessions {
+    fn notify_finished_recall(&self) {
+        self.recall_acknowledged.notify_one();
+        self.recall_finished.notify_one();
+    }
+
     pub(crate) fn get_quota_revision(&self) -> QuotaRevision {
         *self.quota_revision.read()
     }

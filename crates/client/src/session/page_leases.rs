@@ -1,6 +1,7 @@
 //! The page leases that the metadata leader has granted. They are part of the layout locks, and last
 //! `PAGE_LEASE_DURATION` from each renewal of the session that does not recall them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,10 +50,24 @@ pub(super) struct SessionLeases {
     deadline: BootTime,
     /// If no renewal has returned by then, the leases may be about to expire.
     overdue_time: BootTime,
-    /// Counts the renewals with updates, and the recalls on files that are not open.
+    /// Counts the renewals with updates, and the finished recalls.
     pub(super) event_count: u64,
     reference_count: usize,
     last_reference_number: u64,
+    /// The recalls of which no lease is in use any more, until the leader is told.
+    finished_recalls: BTreeMap<FileId, Generation>,
+}
+
+impl SessionLeases {
+    fn finish_recall(&mut self, file: FileId, generation: Generation) {
+        // Like an update, it voids the grant of a create that is on its way.
+        self.event_count += 1;
+        self.finished_recalls.insert(file, generation);
+    }
+
+    pub(super) fn take_finished_recalls(&mut self) -> Vec<(FileId, Generation)> {
+        std::mem::take(&mut self.finished_recalls).into_iter().collect()
+    }
 }
 
 /// Is taken before a request that can grant a lease. An update that is sent while the grant is on its way does not
@@ -102,10 +117,9 @@ impl LayoutLockTable {
                     reference.final_deadline.get_or_insert(self.page_leases.deadline);
                     is_in_use = true;
                 }
-            } else {
-                self.page_leases.event_count += 1;
             }
             if !is_in_use {
+                self.page_leases.finish_recall(file, generation);
                 self.changed_files.insert(file);
                 has_acknowledgement = true;
             }
@@ -134,7 +148,7 @@ impl Context {
             changed_files.extend(leased_files.map(|(file, _)| *file));
         }
         if table.renew_page_leases(&renewal.page_recalls, lease_start, hold, now) {
-            self.sessions.recall_acknowledged.notify_one();
+            self.sessions.notify_finished_recall();
         }
         let files: Vec<_> =
             changed_files.into_iter().filter_map(|file| table.get_shared_file(file)).collect();
@@ -216,8 +230,12 @@ impl Drop for LeaderLease {
         let references = &mut entry.page_leases.references;
         let own = references.extract_if(.., |reference| reference.number == self.number).next();
         if own.is_some_and(|reference| reference.final_deadline.is_some()) {
+            let generation = entry.page_leases.recalled_generation;
+            if entry.page_leases.get_oldest_generation().is_none_or(|oldest| oldest >= generation) {
+                table.page_leases.finish_recall(self.file, generation);
+            }
             table.changed_files.insert(self.file);
-            self.context.sessions.recall_acknowledged.notify_one();
+            self.context.sessions.notify_finished_recall();
         }
     }
 }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::FutureExt;
 use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, SessionId, Timestamp};
 use stripefs_protocol::metadata::{
-    MetadataError, PollSession, RenewSession, Renewal, RenewalId, ReportClock, SessionReports, WakePoll,
+    AcknowledgePageRecalls, MetadataError, PollSession, RenewSession, Renewal, RenewalId, ReportClock,
+    SessionReports, WakePoll,
 };
 use stripefs_protocol::timing::{
     CLOCK_TOLERANCE, SESSION_POLL_INTERVAL, SESSION_TIMEOUT, SILENCE_TIMEOUT, shorten_by_rate_error,
@@ -50,8 +50,16 @@ impl<'a> Poller<'a> {
 
     pub(super) async fn run_until_end(mut self) {
         let (context, session) = (self.context, self.session);
-        // A leader of the previous release takes a separate request for each part of a poll.
-        while self.run_renewals(false).await {
+        loop {
+            let has_previous_leader = tokio::select! {
+                biased;
+                has_previous_leader = self.run_renewals(false) => has_previous_leader,
+                never = context.acknowledge_page_recalls(session.id) => never,
+            };
+            if !has_previous_leader {
+                return;
+            }
+            // A leader of the previous release takes a separate request for each part of a poll.
             tokio::select! {
                 biased;
                 has_new_leader = self.run_renewals(true) => if !has_new_leader { return },
@@ -80,28 +88,18 @@ impl<'a> Poller<'a> {
                 }
                 return false;
             }
-            let delay = match result {
-                Ok(delay) => {
-                    backoff = Duration::ZERO;
-                    delay
+            if let Err(error) = result {
+                tracing::debug!(%error, "cannot renew the session");
+                // The updates may be lost, so the next renewal lists all locks.
+                self.acknowledged = None;
+                if !is_separate && matches!(error, Error::Metadata(MetadataError::InvalidRequest(_))) {
+                    return true;
                 }
-                Err(error) => {
-                    tracing::debug!(%error, "cannot renew the session");
-                    // The updates may be lost, so the next renewal lists all locks.
-                    self.acknowledged = None;
-                    if !is_separate && matches!(error, Error::Metadata(MetadataError::InvalidRequest(_))) {
-                        return true;
-                    }
-                    backoff = RENEWAL_BACKOFF.increase_delay(backoff);
-                    context.runtime.add_jitter(backoff)
-                }
-            };
-            if !delay.is_zero() {
-                _ = context
-                    .runtime
-                    .run_with_timeout(delay, context.sessions.recall_acknowledged.notified())
-                    .await;
+                backoff = RENEWAL_BACKOFF.increase_delay(backoff);
+                context.runtime.sleep(context.runtime.add_jitter(backoff)).await;
+                continue;
             }
+            backoff = Duration::ZERO;
             if let Some(id) = self.acknowledged.filter(|_| is_separate)
                 && *first_term.get_or_insert(id.leader_term) != id.leader_term
             {
@@ -123,11 +121,9 @@ impl<'a> Poller<'a> {
         }
     }
 
-    /// Returns the delay before the next poll.
-    async fn send_poll(&mut self) -> Result<Duration> {
+    /// Returns once the next poll is due.
+    async fn send_poll(&mut self) -> Result<()> {
         let (context, session) = (self.context, self.session.id);
-        // This poll carries what has been signalled until now.
-        context.sessions.recall_acknowledged.notified().now_or_never();
         let send_time = context.runtime.get_boot_time();
         let (leases, lease_hold) = context.cache.build_renewal(session, send_time);
         let mut max_hold = lease_hold.min(context.get_job_report_interval()).min(SESSION_POLL_INTERVAL);
@@ -145,7 +141,7 @@ impl<'a> Poller<'a> {
         let reply = tokio::select! {
             biased;
             result = &mut call => result,
-            never = context.wake_poll_on_change(session, is_idle) => never,
+            never = context.wake_poll_on_use(session), if is_idle => never,
         }?;
 
         let lease_start = send_time + shorten_by_rate_error(reply.lease_offset);
@@ -158,13 +154,22 @@ impl<'a> Poller<'a> {
         self.needs_new_phase = !reply.has_timed_out;
         self.apply_renewal(reply.renewal, send_time, lease_start, SESSION_POLL_INTERVAL).await;
         // A change waits for the acknowledgement of its recall.
-        Ok(if has_recalls { Duration::ZERO } else { RENEWAL_DELAY })
+        if !has_recalls {
+            tokio::select! {
+                biased;
+                () = context.cache.wait_for_use(), if is_idle => {}
+                () = context.wait_before_renewal() => {}
+            }
+        }
+        Ok(())
     }
 
     /// Like [`Self::send_poll`], without the read leases.
-    async fn send_separate_requests(&mut self) -> Result<Duration> {
+    async fn send_separate_requests(&mut self) -> Result<()> {
         let (context, session, call) = (self.context, self.session.id, self.build_renewal());
         let hold = call.get_max_hold();
+        // Only the updates of `call` can acknowledge these.
+        context.sessions.layout_locks.lock().page_leases.take_finished_recalls();
         let reports = self.activity.take_due_reports(context, session, hold);
         let (jobs, sender) = (context.take_due_job_report(session, hold), context.clone());
         context.runtime.spawn(async move {
@@ -174,7 +179,8 @@ impl<'a> Poller<'a> {
         let send_time = context.runtime.get_boot_time();
         let renewal = context.call_metadata_on_lane(Lane::Poll, call, Some(POLL_TIMEOUT)).await?;
         self.apply_renewal(renewal, send_time, send_time, hold).await;
-        Ok(RENEWAL_DELAY)
+        context.wait_before_renewal().await;
+        Ok(())
     }
 
     /// The leader may hold the next renewal for `hold`.
@@ -210,14 +216,25 @@ impl<'a> Poller<'a> {
 }
 
 impl Context {
-    /// Makes the leader answer the poll in flight once the next one has something urgent. With `is_idle`, that poll
-    /// extends no read lease.
-    async fn wake_poll_on_change(&self, session: SessionId, is_idle: bool) -> ! {
-        tokio::select! {
-            biased;
-            () = self.sessions.recall_acknowledged.notified() => {}
-            () = self.cache.wait_for_use(), if is_idle => {}
+    async fn wait_before_renewal(&self) {
+        _ = self.runtime.run_with_timeout(RENEWAL_DELAY, self.sessions.recall_acknowledged.notified()).await;
+    }
+
+    async fn acknowledge_page_recalls(&self, session: SessionId) -> ! {
+        loop {
+            self.sessions.recall_finished.notified().await;
+            let recalls = self.sessions.layout_locks.lock().page_leases.take_finished_recalls();
+            // After a failure the next poll acknowledges them.
+            let call = AcknowledgePageRecalls { session, recalls };
+            if !call.recalls.is_empty() {
+                _ = Box::pin(self.metadata.call(call, Some(SESSION_POLL_INTERVAL))).await;
+            }
         }
+    }
+
+    /// Makes the leader answer the poll in flight, which extends no read lease, once the cache is used.
+    async fn wake_poll_on_use(&self, session: SessionId) -> ! {
+        self.cache.wait_for_use().await;
         // After a failure the poll ends at its usual time.
         _ = Box::pin(self.metadata.call(WakePoll { session }, Some(SESSION_POLL_INTERVAL))).await;
         std::future::pending().await

@@ -277,6 +277,10 @@ impl Leader {
             Request::PollSession(request) => {
                 encode_response::<PollSession>(self.poll_session(request).await?)
             }
+            Request::AcknowledgePageRecalls(request) => {
+                self.with_sessions(|table| table.acknowledge_page_recalls(&request));
+                encode_response::<AcknowledgePageRecalls>(())
+            }
             Request::WakePoll(WakePoll { session }) => {
                 self.with_sessions(|table| table.wake_poll(session));
                 encode_response::<WakePoll>(())

@@ -27,6 +27,7 @@ fn get_actors(request: &MetadataRequest) -> (Option<SessionId>, Option<LeaseHold
             | SessionRequest::AcquirePageLease(AcquirePageLease { session, .. })
             | SessionRequest::RequestAllowance(RequestAllowance { session, .. })
             | SessionRequest::CloseSession(CloseSession { session })
+            | SessionRequest::AcknowledgePageRecalls(AcknowledgePageRecalls { session, .. })
             | SessionRequest::WakePoll(WakePoll { session })
             | SessionRequest::ReportActivity(ReportActivity { session, .. })
             | SessionRequest::ReportJobs(ReportJobs { session, .. })

@@ -22,6 +22,9 @@ use crate::failure::Result;
 /// The polls that time out within one interval share a quorum round, and the wake-ups of the threads.
 const REPLY_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A writer's grant follows the revocation that it has caused. Its recalls would otherwise wait for the next poll.
+const REVOCATION_DELAY: Duration = Duration::from_millis(5);
+
 impl Leader {
     pub async fn poll_session(&self, poll: PollSession) -> Result<PollReply> {
         let result = self.answer_poll(poll).await;
@@ -114,6 +117,12 @@ impl Leader {
         let Some(notification) = self.with_sessions(|table| table.wait_for_notification(request.session))
         else {
             return false;
+        };
+        let notification = async {
+            notification.await;
+            if self.with_sessions(|table| table.may_expect_recall(request.session)) {
+                self.runtime.sleep(REVOCATION_DELAY).await;
+            }
         };
         let has_recall_signal = recall.is_some();
         tokio::select! {

@@ -34,6 +34,7 @@ fn is_urgent(request: &MetadataRequest) -> bool {
             | MetadataRequest::Session(
                 Session::PollSession(_)
                     | Session::WakePoll(_)
+                    | Session::AcknowledgePageRecalls(_)
                     | Session::RenewSession(_)
                     | Session::CheckLeader(_)
                     | Session::WaitForLeadership(_)

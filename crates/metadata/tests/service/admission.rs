@@ -165,6 +165,7 @@ async fn only_the_credential_that_opened_a_session_can_use_it() {
             renew_leases(own_session, Some(holder)).into(),
             build_poll(session).into(),
             WakePoll { session }.into(),
+            AcknowledgePageRecalls { session, recalls: Vec::new() }.into(),
             PollSession { leases: Some(renew_leases(own_session, Some(holder))), ..build_poll(own_session) }
                 .into(),
         ] {

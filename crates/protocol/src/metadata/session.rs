@@ -32,6 +32,7 @@ define_requests! {
         GetJob => super::JobReport,
         PollSession => PollReply,
         WakePoll => (),
+        AcknowledgePageRecalls => (),
     }
 }
 
@@ -145,6 +146,14 @@ pub struct PollReply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WakePoll {
     pub session: SessionId,
+}
+
+/// Ends the writers' wait for these of [`Renewal::page_recalls`], sooner than the next renewal can. The client uses no
+/// lease from before each generation, and never will, so the request may be delayed or repeated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcknowledgePageRecalls {
+    pub session: SessionId,
+    pub recalls: Vec<(FileId, Generation)>,
 }
 
 /// Returns the layout for reading, with a page lease if the leader can grant one.

@@ -174,3 +174,32 @@ async fn a_client_keeps_its_leases_under_a_leader_of_the_previous_release_and_po
     }
     assert!(counters[0] == 0 && counters[1] > 0, "polls in each term: {counters:?}");
 }
+
+/// One is the layout, one the recalls and the holders' layouts, and one their acknowledgements.
+#[tokio::test(start_paused = true)]
+async fn the_first_write_of_a_file_that_many_mounts_have_open_takes_three_round_trips_to_the_leader() {
+    let (cluster, round_trip) = (Cluster::start().await, Duration::from_millis(200));
+    let (mounts, mut files) = (Vec::from_iter((0..12).map(|_| cluster.start_mount())), Vec::new());
+    for (client, _) in &mounts {
+        client.enable_cache();
+        client.open_session().await.unwrap();
+    }
+    sleep_seconds(2).await;
+    for (client, _) in &mounts[..8] {
+        files.push(open_with_page_lease(client, "/file", EmptyCache::new(Duration::ZERO)).await);
+    }
+    let writers = join_all(mounts.iter().map(|(client, _)| open_striped(client, 3))).await;
+    sleep_seconds(3).await;
+    for (_, link) in &mounts {
+        link.set_interceptor(move |request| match request {
+            Request::Metadata(_) => Fault::Delay(round_trip),
+            Request::Storage(_) => Fault::None,
+        });
+    }
+    let start_time = Instant::now();
+    let write_record = async |(index, file): (u64, &Arc<File>)| {
+        file.write_at(index * UNIT, create_data(1, UNIT)).await.unwrap();
+    };
+    join_all((0..).zip(&writers).map(write_record)).await;
+    assert!(start_time.elapsed() < round_trip * 4, "{:?}", start_time.elapsed());
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, ClientId, FileId, Generation, SessionId};
-use stripefs_protocol::metadata::RenewSession;
+use stripefs_protocol::metadata::{AcknowledgePageRecalls, RenewSession};
 use stripefs_protocol::timing::PAGE_LEASE_DURATION;
 
 use super::{Session, SessionTable};
@@ -169,6 +169,28 @@ impl SessionTable {
         for id in outdated.map(|&(_, id)| id).filter(|&id| Some(id) != writer).collect::<Vec<_>>() {
             self.recall_page_lease(id, file, generation);
         }
+    }
+
+    /// The recalls stay listed until the next renewal updates their leases, which this hastens.
+    pub fn acknowledge_page_recalls(&mut self, request: &AcknowledgePageRecalls) {
+        let Some(session) = self.sessions.get_mut(&request.session) else { return };
+        for &(file, generation) in &request.recalls {
+            if session.page_recalls.get(&file).is_some_and(|recalled| *recalled <= generation)
+                && self
+                    .page_leases
+                    .update_file(file, |state| state.recalls.remove(&request.session))
+                    .is_some()
+            {
+                session.notify_client();
+            }
+        }
+    }
+
+    /// Returns whether the session has a layout revoked, and may be about to get the recall of a page lease on it.
+    pub fn may_expect_recall(&self, id: SessionId) -> bool {
+        self.sessions
+            .get(&id)
+            .is_some_and(|session| !session.revocations.is_empty() && session.page_recalls.is_empty())
     }
 
     /// Returns the session of `client`, if it has a lease on `file`.
