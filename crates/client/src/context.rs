@@ -13,7 +13,8 @@ use stripefs_flow::{Flow, Rounds};
 use stripefs_layout::{BootTime, ClientId, FileId};
 use stripefs_page_lease::LeaseHolders;
 use stripefs_protocol::metadata::{
-    Attempt, DelayCause, ExtendAttempt, GetAttributes, MetadataError, RequestId, TypedAttempt,
+    Attempt, DelayCause, ExtendAttempt, GetAttributes, MetadataError, OVERLOAD_REASON, RequestId,
+    TypedAttempt,
 };
 use stripefs_protocol::timing::{
     DEADLINE_EXTENSION_INTERVAL, POLL_QUIET_DURATION, SESSION_POLL_INTERVAL, SILENCE_TIMEOUT,
@@ -22,7 +23,7 @@ use stripefs_protocol::timing::{
 use stripefs_protocol::{Call, OpenPermit};
 use stripefs_rpc::{Lane, MetadataClient, Transport};
 use stripefs_runtime::Runtime;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::activity::{Account, Meter};
 use crate::background_call::run_in_background;
@@ -42,6 +43,9 @@ use crate::{Error, Result, SessionOptions, WaitPolicy};
 
 /// The metadata service keeps a bounded number of results above a client's watermark.
 const MAX_REQUEST_NUMBER_SPAN: u64 = 2048;
+
+/// The calls that an overloaded leader has refused are repeated this many at a time, however many wait.
+const MAX_REPEATED_CALL_COUNT: usize = 4;
 
 /// The request numbers under one client ID.
 struct RequestSeries {
@@ -84,6 +88,7 @@ pub(crate) struct Context {
     /// The [`BootTime`] of the metadata service's last successful reply.
     last_reply_time: AtomicU64,
     outage_probes: Rounds<(), Error>,
+    repeated_calls: Semaphore,
     next_warning_time: Mutex<BootTime>,
 }
 
@@ -124,6 +129,7 @@ impl Context {
             servers: Mutex::default(),
             last_reply_time: AtomicU64::new(0),
             outage_probes: Rounds::default(),
+            repeated_calls: Semaphore::new(MAX_REPEATED_CALL_COUNT),
             next_warning_time: Mutex::default(),
         }
     }
@@ -372,8 +378,11 @@ impl Context {
         self.check_open()?;
         self.account.iter().for_each(Account::record_metadata_call);
         let (mut retry, start_time) = (self.start_retry(), self.runtime.get_boot_time());
+        let mut is_overloaded = false;
         loop {
             let answer = async {
+                let _permit =
+                    if is_overloaded { Box::pin(self.repeated_calls.acquire()).await.ok() } else { None };
                 match &mut change {
                     Some(change) => Box::pin(self.send_attempts(&mut call, change, &retry)).await,
                     None => self.call_metadata_once(call.clone(), None).await,
@@ -384,6 +393,7 @@ impl Context {
                 result = answer => result,
                 error = self.wait_for_metadata_timeout() => return Err(error),
             };
+            is_overloaded = matches!(&result, Err(Error::Unreachable { reason, .. }) if reason.ends_with(OVERLOAD_REASON));
             match result {
                 Err(error) if error.is_retryable() => self.record_failure(&mut retry, || error)?,
                 result => {

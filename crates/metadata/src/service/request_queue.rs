@@ -76,10 +76,10 @@ impl RequestQueue {
             Admission::Ready(credit) | Admission::Urgent(credit) => Ok(credit),
             Admission::Queued(flow) => {
                 let credit = self.credits.acquire_credit(flow, WORK_COST);
-                self.runtime.run_with_timeout(MAX_QUEUE_TIME, credit).await.map_err(|_| {
-                    let reason = format!("the metadata leader is overloaded, and has not started the request within {MAX_QUEUE_TIME:?}");
-                    MetadataError::Unavailable(reason)
-                })
+                self.runtime
+                    .run_with_timeout(MAX_QUEUE_TIME, credit)
+                    .await
+                    .map_err(|_| MetadataError::Unavailable(OVERLOAD_REASON.into()))
             }
         }
     }

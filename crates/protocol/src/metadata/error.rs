@@ -97,3 +97,7 @@ pub enum MetadataError {
     #[error("no space is left until an unlinked file is deleted")]
     AwaitingDeletion,
 }
+
+/// The reason in [`MetadataError::Unavailable`] for a request that the leader has not started. The clients of the
+/// previous release could not decode a new variant.
+pub const OVERLOAD_REASON: &str = "the metadata leader is overloaded";

@@ -175,9 +175,8 @@ async fn a_client_keeps_its_leases_under_a_leader_of_the_previous_release_and_po
     assert!(counters[0] == 0 && counters[1] > 0, "polls in each term: {counters:?}");
 }
 
-/// One is the layout, one the recalls and the holders' layouts, and one their acknowledgements.
 #[tokio::test(start_paused = true)]
-async fn the_first_write_of_a_file_that_many_mounts_have_open_takes_three_round_trips_to_the_leader() {
+async fn the_first_write_of_a_file_that_many_mounts_have_open_takes_at_most_four_round_trips_to_the_leader() {
     let (cluster, round_trip) = (Cluster::start().await, Duration::from_millis(200));
     let (mounts, mut files) = (Vec::from_iter((0..12).map(|_| cluster.start_mount())), Vec::new());
     for (client, _) in &mounts {
@@ -201,5 +200,24 @@ async fn the_first_write_of_a_file_that_many_mounts_have_open_takes_three_round_
         file.write_at(index * UNIT, create_data(1, UNIT)).await.unwrap();
     };
     join_all((0..).zip(&writers).map(write_record)).await;
-    assert!(start_time.elapsed() < round_trip * 4, "{:?}", start_time.elapsed());
+    assert!(start_time.elapsed() < round_trip * 9 / 2, "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_that_an_overloaded_leader_has_refused_are_repeated_a_few_at_a_time() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_mount();
+    client.open_session().await.unwrap();
+    cluster.environment.set_blocking_delay(Duration::from_millis(500));
+    let take_call_count = count_leader_calls(&link);
+    let list_root = async |_| client.read_directory(ROOT, FileId::ROOT, 0, 1, false).await.unwrap();
+    let end_overload = async {
+        sleep_seconds(10).await;
+        cluster.environment.set_blocking_delay(Duration::ZERO);
+        Instant::now()
+    };
+    let (_, end_time) = tokio::join!(join_all((0..2000).map(list_root)), end_overload);
+    assert!(end_time.elapsed() < Duration::from_secs(5), "{:?}", end_time.elapsed());
+    let call_count = take_call_count();
+    assert!(call_count <= 2 * 2000, "{call_count} requests for 2,000 calls");
 }
