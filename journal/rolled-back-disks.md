@@ -35,8 +35,8 @@ A file that was open for writing, closed for under 5 s, or being recoded has no 
 the lost interval looks like one that lost an acknowledged write. It stays damaged, because the alternative is old bytes. A proof would need a generation for each idle open file, or
 each heartbeat's changed replicas in the metadata. Neither was built.
 
-A closed file is damaged too if [a request unseals it before its servers are missed](bugs/request_during_outage_destroys_closed_file.md), or if a failover
-[chooses a write set that no member can fence](bugs/rolled_back_survivor_hangs_reads.md).
+A closed file is damaged too if [a request unseals it before its servers are missed](bugs/request_during_outage_destroys_closed_file.md), or if the other member
+fails between its heartbeat and [the activation of the next write set](bugs/rolled_back_survivor_hangs_reads.md).
 
 ## Checks
 

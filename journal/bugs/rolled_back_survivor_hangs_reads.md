@@ -15,5 +15,9 @@ then kept the first write set from counting as lost.
 
 **Cost.** One more `FindAbsentReplicas` for such a member, only after a refused fence or while another write set of the object is in doubt.
 
-**Open.** The file is damaged although one disk has all of it. Skipping the fence needs a proof that the later write set never acknowledged a write, and the absence of a replica does not
-tell when it disappeared. That was not attempted. `a_sealed_file_survives_on_the_rolled_back_disk_that_returns_last` is expected to fail.
+**Second fix.** The file was then damaged, although one disk had all of it. So the leader now starts no such write set: after a member has registered with a rolled-back disk, a failover waits
+for a heartbeat of another member, as it already did after the loss of a disk. Skipping the fence was rejected, since it needs a proof that the write set never acknowledged a write.
+
+That exposed another loss. One object recovered early, the leader sealed its file again to recount the stored bytes, and the disks that returned later had no seal as their proof. A recount
+now waits for a heartbeat of every member. `a_sealed_file_survives_on_the_rolled_back_disk_that_returns_last` and `a_closed_coded_file_survives_the_rollback_of_all_disks` test both.
+They cost up to one heartbeat for each failover after a rollback.

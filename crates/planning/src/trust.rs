@@ -111,21 +111,22 @@ pub fn awaits_comparison(cluster: &ClusterMap, object: &ObjectRecord, target: Ta
         })
 }
 
-/// Returns whether a member's server has registered without its disk, and none of the members that count as reachable has
-/// been heard from since. They may be gone too. A write set with them could never be activated, but every later epoch would
-/// have to fence it, so that the return of the missing disk would not help.
+/// Returns whether a member's server has registered without its disk, or with a rolled-back one, and none of the members
+/// that count as reachable has been heard from since. They may be gone too. A write set with them could never be activated,
+/// but every later epoch would have to fence it, so that the return of the missing disk would not help.
 pub fn awaits_survivor_heartbeat(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
-    let list_servers = |is_selected: fn(&ClusterMap, TargetId) -> bool| {
-        let members = object.list_members().filter(move |member| is_selected(cluster, member.target));
-        members.map(|member| cluster.get_server(member.target))
-    };
-    let loss_tick = list_servers(|cluster, target| {
-        cluster.is_omitted(target) && cluster.get_server(target).record.state != ServerState::Removed
-    })
-    .map(|server| server.registration_tick)
-    .max();
-    let heartbeat_tick =
-        list_servers(ClusterMap::is_reachable).map(|server| server.last_heartbeat_tick).max();
+    let list_targets = || object.list_members().map(|member| member.target);
+    let is_intact = |target| !cluster.is_omitted(target) && cluster.is_reliable(target, object.get_epoch());
+    let loss_tick = list_targets()
+        .filter(|&target| !is_intact(target))
+        .map(|target| cluster.get_server(target))
+        .filter(|server| server.record.state != ServerState::Removed)
+        .map(|server| server.registration_tick)
+        .max();
+    let heartbeat_tick = list_targets()
+        .filter(|&target| is_intact(target) && cluster.is_reachable(target))
+        .map(|target| cluster.get_server(target).last_heartbeat_tick)
+        .max();
     loss_tick.is_some() && heartbeat_tick.is_some_and(|tick| tick <= loss_tick)
 }
 

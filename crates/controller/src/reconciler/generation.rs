@@ -214,7 +214,7 @@ impl Reconciler {
         if !self.generation.needs_recount || record.objects.is_empty() {
             return false;
         }
-        let can_seal = can_commit_generation(step);
+        let can_seal = can_commit_generation(step) && are_members_heard(step);
         if can_seal {
             self.generation.recounted_generation = Some(record.generation);
             step.changes.push(FileChange::BeginSeal);
@@ -295,6 +295,17 @@ pub(super) fn can_commit_generation(step: &Step) -> bool {
             && !object.write_set.is_read_only()
             && object.list_members().all(|member| step.cluster.is_available(member.target))
     })
+}
+
+/// Returns whether each member's server has sent a heartbeat since any of them registered. The others may have failed
+/// with that one, and their disks may need the seal as their proof.
+fn are_members_heard(step: &Step) -> bool {
+    let members = step.record.objects.iter().flat_map(ObjectRecord::list_members);
+    let servers = Vec::from_iter(members.map(|member| step.cluster.get_server(member.target)));
+    let registration_tick = servers.iter().map(|server| server.registration_tick).max();
+    servers
+        .iter()
+        .all(|server| server.last_heartbeat_tick > registration_tick && !step.cluster.is_suspect(server))
 }
 
 fn record_pool_shortage(step: &mut Step) {

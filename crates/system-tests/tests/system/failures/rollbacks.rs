@@ -88,7 +88,7 @@ async fn a_lost_object_does_not_keep_intact_ones_degraded() {
     restart_all_servers(&mut cluster, disks).await;
     sleep_seconds(60).await;
     let data = client.get_administration().get_status().await.unwrap().data;
-    assert_eq!((data.damaged_files.len(), data.degraded_object_count), (2, 2));
+    assert_eq!((data.damaged_files.len(), data.degraded_object_count), (2, 0));
 }
 
 /// Changes `/file` in each way that a disk can forget, and saves the disks after each step.
@@ -243,7 +243,6 @@ async fn a_read_returns_if_only_one_rolled_back_disk_has_the_sealed_file() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the sealed file is damaged")]
 async fn a_sealed_file_survives_on_the_rolled_back_disk_that_returns_last() {
     let cluster = roll_back_unevenly([0, 2, 1], 2000, false).await;
     for path in SEALED_PATHS {
