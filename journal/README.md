@@ -80,6 +80,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Waits in series](lease-waits.md)
 - [The control plane at 400 servers and 3,000 clients](control-plane-scale.md)
 - [6,000 clients, 12,000 targets and a billion files](dense-scale.md)
+- [The metadata leader's load](leader-load.md)
 - [Recovering from the loss of all metadata disks](metadata-recovery.md)
 - [One cluster clock for file times](cluster-clock.md)
 - [A restore decides on positive evidence](restore-decisions.md)
