@@ -43,6 +43,12 @@ impl KernelInode {
         _ = tokio::spawn(self.clone().raise_beside_pages(raise)).await;
     }
 
+    /// Runs the result of [`CacheState::begin_measured_raise`].
+    pub(super) async fn run_measured_raise(self: Arc<Self>, raise: EarlyRaise) {
+        self.run_early_raise(raise).await;
+        self.start_last_page_drop(raise.old_size);
+    }
+
     fn check_raise(&self, EarlyRaise { size, .. }: EarlyRaise, result: io::Result<()>) -> bool {
         result
             .inspect_err(
@@ -52,7 +58,7 @@ impl KernelInode {
     }
 
     /// The notification sets the size, and may then wait for a page until after the reply.
-    pub(super) async fn raise_beside_pages(self: Arc<Self>, raise: EarlyRaise) {
+    async fn raise_beside_pages(self: Arc<Self>, raise: EarlyRaise) {
         let raised_range = self.list_range(|pages| &mut pages.raised_ranges, raise.old_size..u64::MAX);
         let end_raise = |has_succeeded| {
             // A read may have passed its check of `raised_ranges` just before the first call.

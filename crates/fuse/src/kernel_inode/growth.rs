@@ -55,6 +55,30 @@ impl KernelInode {
         self.run_unless_size_is_unknown(self.invalidate_pages(old_size..u64::MAX)).await.map(|()| growth)
     }
 
+    /// Replaces the growth before a refresh from an unknown size to `size`. The kernel would zero the old last page after
+    /// its size, where that page can have another mount's write. A notification changes no page.
+    pub(super) async fn raise_unknown_size(self: &Arc<Self>, size: u64) {
+        let excess_count = self.state.lock().get_excess_count();
+        let Some(old_size) = self.query_cached_size().await.filter(|old_size| *old_size < size) else {
+            return;
+        };
+        let raise = self.change_state(|state| {
+            state.get_refresh_size(size)?;
+            state.begin_measured_raise(old_size, size, excess_count)
+        });
+        if let Some(raise) = raise {
+            return self.clone().run_measured_raise(raise).await;
+        }
+        self.expose_bytes(old_size);
+        self.start_last_page_drop(old_size);
+    }
+
+    /// Follows [`Self::expose_bytes`], after which a store of zero to those bytes counts only once the page is refilled.
+    pub(super) fn start_last_page_drop(self: &Arc<Self>, old_size: u64) {
+        let inode = self.clone();
+        tokio::spawn(async move { inode.invalidate_pages(old_size..old_size + 1).await });
+    }
+
     /// Follows the start of a raise. Returns true once the kernel has `size`, and false if the update becomes obsolete.
     async fn wait_for_raised_size(self: &Arc<Self>, size: u64) -> bool {
         let mut send_time = Instant::now();

@@ -51,9 +51,11 @@ impl KernelInode {
             if data_length == 0 || !state.would_omit_stores(release, data_end) {
                 return Ok(release);
             }
-            if let Some(raise) = state.begin_read_raise(measurement, data_end) {
-                // Its notification may wait for this read's page.
-                tokio::spawn(self.clone().raise_beside_pages(raise));
+            // The update may be unable to raise the size, or be waiting for this read's page.
+            if let Some(raise) =
+                cached_size.and_then(|size| state.begin_measured_raise(size, data_end, excess_count))
+            {
+                tokio::spawn(self.clone().run_measured_raise(raise));
             }
         }
     }

@@ -235,7 +235,11 @@ impl KernelInode {
         attributes: Attributes,
         last_page: Option<Arc<LastPage>>,
     ) -> Result<()> {
-        let old_size = self.state.lock().get_min_size().filter(|size| *size < attributes.size);
+        let min_size = self.state.lock().get_min_size();
+        if min_size.is_none() && self.has_leased_pages() {
+            Box::pin(self.raise_unknown_size(attributes.size)).await;
+        }
+        let old_size = min_size.filter(|size| *size < attributes.size);
         let growth = OptionFuture::from(old_size.map(|size| self.begin_growth(size))).await;
         let refresh = Arc::new(());
         let call = OwnCall {
@@ -388,7 +392,14 @@ impl Connection {
     pub(crate) fn resolve_own_name(&self, name: &[u8]) -> Option<Attributes> {
         let OwnCall { id, inode, mut attributes, refresh } = self.find_own_call(name)?;
         let inode = refresh.upgrade().and(inode.upgrade());
-        let size = inode.and_then(|inode| inode.state.lock().prepare_refresh_reply(id, attributes.size));
+        let size = inode.and_then(|inode| {
+            let size = inode.state.lock().prepare_refresh_reply(id, attributes.size)?;
+            // The next worker would not know that the last page has the kernel's zeros.
+            if inode.state.lock().find_truncation(id).is_some() {
+                inode.expose_bytes(size);
+            }
+            Some(size)
+        });
         match size {
             Some(size) => attributes.size = size,
             // It fails only if the kernel has no such inode, and so nothing to keep.

@@ -132,14 +132,24 @@ impl CacheState {
             && !self.has_truncation_before(end)
     }
 
-    /// Returns the raise for such a read. The update may be unable to perform it, or be waiting for that page.
-    pub(crate) fn begin_read_raise(&mut self, measurement: SizeMeasurement, end: u64) -> Option<EarlyRaise> {
-        let SizeMeasurement { cached_size, excess_count, .. } = measurement;
+    /// Returns a raise from a measured `old_size` to `size`, which the file has had since `excess_count`.
+    pub(crate) fn begin_measured_raise(
+        &mut self,
+        old_size: u64,
+        size: u64,
+        excess_count: u64,
+    ) -> Option<EarlyRaise> {
         let can_raise = excess_count == self.excess_count
-            && self.get_raised_size() < end
+            && self.get_raised_size() < size
             && !self.is_frozen
-            && !self.awaits_marker();
-        cached_size.filter(|_| can_raise).map(|old_size| self.begin_truncate_raise(old_size, end))
+            && !self.awaits_marker()
+            && !self.may_truncate_pages()
+            && !self.has_truncation_before(size);
+        can_raise.then(|| {
+            // The running refresh must not lower the size again.
+            self.update.iter_mut().for_each(|update| update.local_end = update.local_end.max(size));
+            self.begin_truncate_raise(old_size, size)
+        })
     }
 
     /// Returns whether a write-back may have the kernel's zeros after `offset`, which a fill has found exposed.

@@ -677,9 +677,16 @@ fn page_read_of_a_new_worker_raises_a_size_that_would_omit_its_stores() {
     assert_eq!([4, 8].map(|end| state.would_omit_stores(release, end)), [false, true]);
     let mut chmod_state = state.clone();
     chmod_state.record_forced_reply((0, PERMISSIONS), state.get_version(), CALL, now);
-    assert_eq!(chmod_state.begin_read_raise(measurement, 8), None);
-    assert_eq!(
-        state.begin_read_raise(measurement, 8).map(|raise| (raise.old_size, raise.size)),
-        Some((4, 8))
-    );
+    assert_eq!(chmod_state.begin_measured_raise(4, 8, chmod_state.get_excess_count()), None);
+    assert!(state.begin_measured_raise(4, 8, measurement.excess_count).is_some());
+}
+
+#[test]
+fn refresh_does_not_undo_the_raise_for_a_page_read() {
+    let (mut state, now) = (CacheState::new(None, None), Instant::now());
+    state.add_handle(HandleUse::Write, WRITER);
+    assert_eq!(state.begin_step(now), Some(Step::Query));
+    state.record_query(6, now);
+    assert!(state.begin_measured_raise(4, 8, state.get_excess_count()).is_some());
+    assert_eq!(state.get_refresh_size(6), Some(8));
 }
