@@ -16,13 +16,14 @@ use stripefs_protocol::timing::PAGE_LEASE_DURATION;
 
 /// The number of copies in this process.
 static COPY_COUNT: AtomicUsize = AtomicUsize::new(0);
-/// Orders the fills and write-backs of all files and workers.
+/// Orders the fills and write-backs of all files and workers. Each fill raises it to the boot time in nanoseconds.
 static LAST_SERIAL_NUMBER: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct PageCopyKey {
     pub(super) file: FileId,
     offset: u64,
+    /// That of the fill, which tells the next worker its time.
     serial_number: u64,
 }
 
@@ -44,15 +45,17 @@ struct Entry {
     serial_number: u64,
     /// See [`PageOrigin::loss_count`].
     loss_count: Option<u64>,
-    /// The result of [`get_boot_time`] at the fill, or `None` if a predecessor has filled the page.
-    fill_time: Option<Duration>,
+    /// The serial number of the fill, or 0 if a worker without such times may have written the record.
+    fill_number: u64,
+    /// A predecessor has filled the page.
+    is_inherited: bool,
     /// The kernel has dropped the page since `serial_number`.
     is_dropped: bool,
 }
 
 impl Entry {
-    fn new(record: Record<PageCopy>, serial_number: u64) -> Self {
-        Self { record, serial_number, loss_count: None, fill_time: None, is_dropped: false }
+    fn new(record: Record<PageCopy>, serial_number: u64, fill_number: u64) -> Self {
+        Self { record, serial_number, loss_count: None, fill_number, is_inherited: true, is_dropped: false }
     }
 }
 
@@ -117,10 +120,12 @@ impl PageCopies {
         &mut self,
         record: Record<PageCopy>,
         PageCopyKey { offset, serial_number, .. }: PageCopyKey,
+        has_fill_time: bool,
     ) {
         LAST_SERIAL_NUMBER.fetch_max(serial_number, Ordering::Relaxed);
         if self.entries.get(&offset).is_none_or(|entry| entry.serial_number < serial_number) {
-            self.insert_entry(offset, Entry::new(record, serial_number));
+            let fill_number = if has_fill_time { serial_number } else { 0 };
+            self.insert_entry(offset, Entry::new(record, serial_number, fill_number));
         }
     }
 
@@ -137,28 +142,38 @@ impl PageCopies {
         data: &Bytes,
         loss_count: Option<u64>,
     ) {
-        self.record_write_back(store, range.clone(), data);
-        let fill_time = Some(get_boot_time());
+        LAST_SERIAL_NUMBER.fetch_max(get_boot_time().as_nanos() as u64, Ordering::Relaxed);
+        self.set_copies(store, range.clone(), data, true);
         for (_, entry) in self.entries.range_mut(range) {
-            (entry.loss_count, entry.fill_time) = (loss_count, fill_time);
+            (entry.loss_count, entry.is_inherited) = (loss_count, false);
         }
     }
 
     /// Records that the pages of `range` hold `data`, followed by zeros.
     pub(super) fn record_write_back(&mut self, store: &Store, range: Range<u64>, data: &Bytes) {
+        self.set_copies(store, range, data, false);
+    }
+
+    fn set_copies(&mut self, store: &Store, range: Range<u64>, data: &Bytes, is_fill: bool) {
         let serial_number = LAST_SERIAL_NUMBER.fetch_add(1, Ordering::Relaxed) + 1;
         for offset in range.clone().step_by(self.page_size) {
             let start = ((offset - range.start) as usize).min(data.len());
             let page = &data[start..(start + self.page_size).min(data.len())];
             let length = page.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1);
-            let key = PageCopyKey { file: self.file, offset, serial_number };
+            let entry = self.entries.get_mut(&offset);
+            let fill_number =
+                entry.as_ref().filter(|_| !is_fill).map_or(serial_number, |entry| entry.fill_number);
+            let key = PageCopyKey { file: self.file, offset, serial_number: fill_number };
             let copy = PageCopy { key, data: data.slice(start..start + length) };
-            match self.entries.get_mut(&offset) {
+            match entry {
                 Some(entry) => {
                     entry.record.update(&copy);
-                    (entry.serial_number, entry.is_dropped) = (serial_number, false);
+                    (entry.serial_number, entry.fill_number, entry.is_dropped) =
+                        (serial_number, fill_number, false);
                 }
-                None => self.insert_entry(offset, Entry::new(store.insert(&copy), serial_number)),
+                None => {
+                    self.insert_entry(offset, Entry::new(store.insert(&copy), serial_number, fill_number))
+                }
             }
         }
     }
@@ -179,11 +194,12 @@ impl PageCopies {
                     original.extend_from_slice(&entry.record.read().data);
                     original.resize(start + page.len(), 0);
                     loss_counts.push(entry.loss_count);
-                    let times = entry.fill_time.map(|time| (time, time)).or(inherited_times);
+                    let fill_time = Duration::from_nanos(entry.fill_number);
+                    let times = if entry.is_inherited { inherited_times } else { Some(Default::default()) };
                     ages.extend(times.map(|(content_time, lease_time)| PageAge {
                         range: offset + start as u64..offset + (start + page.len()) as u64,
-                        content_age: now.saturating_sub(content_time),
-                        lease_age: now.saturating_sub(lease_time),
+                        content_age: now.saturating_sub(content_time.max(fill_time)),
+                        lease_age: now.saturating_sub(lease_time.max(fill_time)),
                     }));
                 }
                 None => original.extend(page.iter().map(|byte| !byte)),
@@ -263,6 +279,8 @@ impl PageCopies {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsFd;
+
     use stripefs_handover::SharedMemory;
 
     use super::*;
@@ -293,6 +311,29 @@ mod tests {
         copies.record_fill(&store, 8..12, &Bytes::from_static(b"ef"), None);
         copies.record_dropped_pages(4..12, serial_number);
         assert_eq!(copies.list_differing_pages(7, b"??????"), Vec::from_iter(Some(8..16)));
+    }
+
+    #[test]
+    fn next_worker_knows_the_time_of_a_fill_after_the_last_renewal() {
+        let memory = SharedMemory::create().unwrap();
+        let recover_store = || {
+            Store::recover(SharedMemory::open(memory.as_fd().try_clone_to_owned().unwrap()).unwrap()).unwrap()
+        };
+        let (store, mut old_copies, start_time) =
+            (recover_store(), PageCopies::new(FileId(7), 4), get_boot_time());
+        memory.get_header().lease_deadline.store(start_time.as_nanos() as u64, Ordering::SeqCst);
+        old_copies.record_fill(&store, 0..4, &Bytes::from_static(b"abcd"), Some(0));
+        old_copies.record_write_back(&store, 0..4, &Bytes::from_static(b"Abcd"));
+        // A killed worker drops no record.
+        std::mem::forget(old_copies);
+        for has_fill_time in [true, false] {
+            let (store, mut copies) = (recover_store(), PageCopies::new(FileId(7), 4));
+            let (record, key) = store.take_record_prefixes::<PageCopy, PageCopyKey>().unwrap().remove(0);
+            copies.restore_copy(record, key, has_fill_time);
+            let content_age = copies.read_origin(&store, 0, b"ABcd").ages[0].content_age;
+            assert_eq!(content_age <= get_boot_time() - start_time, has_fill_time);
+            std::mem::forget(copies);
+        }
     }
 
     #[test]

@@ -74,7 +74,7 @@ impl PersistentPageState {
 pub(crate) fn restore_pages(
     store: &Store,
     inodes: &FxHashMap<FileId, Arc<KernelInode>>,
-    keeps_exposed_bytes: bool,
+    are_records_maintained: bool,
 ) -> Result<(), StoreError> {
     for (record, value) in store.take_records::<PageState>()? {
         let Some(inode) = inodes.get(&value.file) else { continue };
@@ -85,7 +85,7 @@ pub(crate) fn restore_pages(
     }
     for (record, key) in store.take_record_prefixes::<PageCopy, PageCopyKey>()? {
         if let Some(inode) = inodes.get(&key.file) {
-            inode.pages.lock().copies.restore_copy(record, key);
+            inode.pages.lock().copies.restore_copy(record, key, are_records_maintained);
         }
     }
     for (record, (file, offset)) in store.take_record_prefixes::<DeferredPage, (FileId, u64)>()? {
@@ -94,7 +94,7 @@ pub(crate) fn restore_pages(
         }
     }
     for (record, (file, offset)) in store.take_record_prefixes::<ExposedBytes, (FileId, u64)>()? {
-        if let Some(inode) = inodes.get(&file).filter(|_| keeps_exposed_bytes) {
+        if let Some(inode) = inodes.get(&file).filter(|_| are_records_maintained) {
             inode.pages.lock().exposed_pages.restore_record(offset, record);
         }
     }
