@@ -114,33 +114,42 @@ fn late_reply_to_a_chmod_undoes_no_remote_extension() {
     }
 }
 
-/// The remote write returns at the end of the lease. The stores follow it, and precede the return of `fchmod`.
+/// A remote extension and a store to it precede the return of `fchmod`, unless they wait for it.
+fn check_store_during_long_preemption(replaces_worker: bool) {
+    let cluster = start_cluster(2);
+    let [local, remote] = create_file(&cluster, 2);
+    let (mapping, changed_file) = (Mapping::new(&local, PAGE_SIZE), local.try_clone().unwrap());
+    assert_eq!(mapping.load_byte(0), 1);
+    let change_mode = move || {
+        set_real_time_priority();
+        rustix::fs::fchmod(changed_file, 0o600.into()).unwrap()
+    };
+    run_during_preemption(&cluster, 2 * PAGE_LEASE_DURATION, (libc::SYS_fchmod, change_mode), || {
+        wait_until("the mode is changed", || {
+            remote.metadata().unwrap().permissions().mode() & 0o777 == 0o600
+        });
+        std::thread::sleep(REPLY_DELAY);
+        if replaces_worker {
+            inject_fault(&cluster, REPLACE);
+        }
+        remote.write_all_at(&[2; 2], 3).unwrap();
+        std::thread::sleep(6 * REPLY_DELAY);
+        mapping.store_byte(4, 3);
+    });
+    // This waits for the update.
+    assert_eq!(local.metadata().unwrap().len(), 5);
+    mapping.sync_pages();
+    assert_eq!(read_content(&remote), [1, 1, 0, 2, 3]);
+}
+
 #[test]
 fn reply_to_a_chmod_after_the_lease_discards_no_store_and_zeroes_no_remote_write() {
-    for replaces_worker in [false, true] {
-        let cluster = start_cluster(2);
-        let [local, remote] = create_file(&cluster, 2);
-        let (mapping, changed_file) = (Mapping::new(&local, PAGE_SIZE), local.try_clone().unwrap());
-        assert_eq!(mapping.load_byte(0), 1);
-        let change_mode = move || {
-            set_real_time_priority();
-            rustix::fs::fchmod(changed_file, 0o600.into()).unwrap()
-        };
-        run_during_preemption(&cluster, 2 * PAGE_LEASE_DURATION, (libc::SYS_fchmod, change_mode), || {
-            wait_until("the mode is changed", || {
-                remote.metadata().unwrap().permissions().mode() & 0o777 == 0o600
-            });
-            std::thread::sleep(REPLY_DELAY);
-            if replaces_worker {
-                inject_fault(&cluster, REPLACE);
-            }
-            remote.write_all_at(&[2; 2], 2).unwrap();
-            std::thread::sleep(6 * REPLY_DELAY);
-            mapping.store_byte(3, 3);
-        });
-        mapping.sync_pages();
-        assert_eq!(read_content(&remote), [1, 1, 2, 3], "replaces_worker={replaces_worker}");
-    }
+    check_store_during_long_preemption(false);
+}
+
+#[test]
+fn reply_to_a_chmod_after_the_next_workers_lease_discards_no_store() {
+    check_store_during_long_preemption(true);
 }
 
 #[test]
