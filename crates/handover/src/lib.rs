@@ -51,6 +51,7 @@ pub enum RecordKind {
     ExposedBytes = 25,
     ThreadLookups = 30,
     LastWorker = 26,
+    RefreshCall = 27,
 }
 
 /// A value that a [`Record`] can hold. Its encoding has at most [`MAX_RECORD_SIZE`] bytes.

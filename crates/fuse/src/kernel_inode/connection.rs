@@ -17,6 +17,7 @@ use stripefs_client::{Attributes, FileId};
 use super::KernelInode;
 use super::secret_directory::SecretDirectory;
 use super::state::INFLATED_SIZE;
+use crate::inspection::Thread;
 use crate::notification_thread::run_notification;
 
 /// The kernel checks no permission for a name in `system.`, and sends the request under the inode lock.
@@ -47,6 +48,8 @@ pub(super) struct OwnCall {
     pub(super) attributes: Attributes,
     /// The kernel should apply `attributes` while this is alive. A call can outlast its refresh.
     pub(super) refresh: Weak<()>,
+    /// It is set when the call starts.
+    pub(super) thread: Thread,
 }
 
 pub(crate) struct Connection {
@@ -234,8 +237,13 @@ impl Connection {
         // The prefix keeps a resent lookup of an earlier worker from resolving.
         let text = format!("{}{}", directory.get_name(), name.index);
         let task = tokio::spawn(async move {
-            let _name = name;
-            directory.run_call(move |descriptor| run(descriptor, &text)).await
+            let (connection, index, _name) = (name.connection.clone(), name.index, name);
+            let run_call = move |descriptor: BorrowedFd| {
+                let thread = Thread(rustix::thread::gettid().as_raw_pid() as u32);
+                connection.own_calls.lock()[index].iter_mut().for_each(|call| call.thread = thread);
+                run(descriptor, &text)
+            };
+            directory.run_call(run_call).await
         });
         async move { task.await? }
     }

@@ -63,7 +63,7 @@ pub(crate) use self::users::{HandleUse, Writer};
 #[cfg(test)]
 pub(crate) use self::{
     deferred_failures::DeferredFailure, deferred_pages::DeferredPage, exposed_bytes::ExposedBytes,
-    page_copies::PageCopy,
+    page_copies::PageCopy, truncation::RefreshCall,
 };
 use crate::convert::to_errno;
 use crate::handles::OpenFile;

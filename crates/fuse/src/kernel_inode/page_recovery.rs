@@ -13,6 +13,7 @@ use super::deferred_failures::restore_deferred_failures;
 use super::deferred_pages::DeferredPage;
 use super::exposed_bytes::ExposedBytes;
 use super::page_copies::{PageCopy, PageCopyKey};
+use super::truncation::RefreshCall;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PageState {
@@ -96,6 +97,11 @@ pub(crate) fn restore_pages(
     for (record, (file, offset)) in store.take_record_prefixes::<ExposedBytes, (FileId, u64)>()? {
         if let Some(inode) = inodes.get(&file).filter(|_| are_records_maintained) {
             inode.pages.lock().exposed_pages.restore_record(offset, record);
+        }
+    }
+    for (record, call) in store.take_records::<RefreshCall>()? {
+        if let Some(inode) = inodes.get(&call.file).filter(|_| are_records_maintained) {
+            inode.restore_refresh_call(record, call);
         }
     }
     restore_deferred_failures(store)

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use stripefs_client::{Bytes, File, FileId, PageLeaseLevel};
-use stripefs_handover::Store;
+use stripefs_handover::{Record, Store};
 use stripefs_layout::intersect_ranges;
 
 use super::exposed_bytes::{ExposedBytes, ExposedPages};
@@ -14,6 +14,7 @@ use super::page_copies::PageCopies;
 use super::page_recovery::PersistentPageState;
 use super::parking::check_short_read;
 use super::state::Release;
+use super::truncation::RefreshCall;
 use super::write_backs::WriteBacks;
 use super::{KernelInode, Result};
 use crate::convert::to_errno;
@@ -48,6 +49,8 @@ pub(super) struct Pages {
     pub(super) last_reader: Weak<OpenFile>,
     /// The calls of refreshes that are in the kernel, where they can wait for a page.
     pub(super) refresh_call_count: usize,
+    /// The records of those that truncate pages, with their IDs.
+    pub(super) refresh_records: Vec<(u64, Record<RefreshCall>)>,
 }
 
 impl Pages {
@@ -70,6 +73,7 @@ impl Pages {
             last_page: Weak::new(),
             last_reader: Weak::new(),
             refresh_call_count: 0,
+            refresh_records: Vec::new(),
         }
     }
 

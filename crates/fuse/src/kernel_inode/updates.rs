@@ -18,6 +18,7 @@ use super::last_page::LastPage;
 use super::state::{CacheState, LOCK_TIMEOUT, PARK_TIMEOUT, Step};
 use super::{KernelInode, Result, Version};
 use crate::convert::to_errno;
+use crate::inspection::Thread;
 use crate::task::start_task;
 
 /// The pause after a reply that the kernel has discarded, and while it has not yet created an inode.
@@ -247,6 +248,7 @@ impl KernelInode {
             inode: Arc::downgrade(self),
             attributes: attributes.clone(),
             refresh: Arc::downgrade(&refresh),
+            thread: Thread(0),
         };
         // An older reply could be applied after the refresh, if that finds nothing to change.
         _ = self.context.connection.displace_replies(self.file);
@@ -305,7 +307,13 @@ impl KernelInode {
             Some(attributes) => attributes,
             None => self.query_attributes().await?,
         };
-        Ok(OwnCall { id: 0, inode: Arc::downgrade(self), attributes, refresh: Weak::new() })
+        Ok(OwnCall {
+            id: 0,
+            inode: Arc::downgrade(self),
+            attributes,
+            refresh: Weak::new(),
+            thread: Thread(0),
+        })
     }
 
     /// Returns the kernel's size, unless the mount cannot call itself.
@@ -390,16 +398,9 @@ impl Connection {
 
     /// Returns the reply to the `LOOKUP` of `name` in the secret directory.
     pub(crate) fn resolve_own_name(&self, name: &[u8]) -> Option<Attributes> {
-        let OwnCall { id, inode, mut attributes, refresh } = self.find_own_call(name)?;
+        let OwnCall { id, inode, mut attributes, refresh, thread } = self.find_own_call(name)?;
         let inode = refresh.upgrade().and(inode.upgrade());
-        let size = inode.and_then(|inode| {
-            let size = inode.state.lock().prepare_refresh_reply(id, attributes.size)?;
-            // The next worker would not know that the last page has the kernel's zeros.
-            if inode.state.lock().find_truncation(id).is_some() {
-                inode.expose_bytes(size);
-            }
-            Some(size)
-        });
+        let size = inode.and_then(|inode| inode.prepare_refresh_reply(id, attributes.size, thread));
         match size {
             Some(size) => attributes.size = size,
             // It fails only if the kernel has no such inode, and so nothing to keep.

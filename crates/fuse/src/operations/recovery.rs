@@ -137,6 +137,7 @@ mod tests {
             .add_root::<ExposedBytes>("ExposedBytes")
             .add_root::<super::super::recent_lookups::ThreadLookups>("ThreadLookups")
             .add_root::<LastWorker>("LastWorker")
+            .add_root::<crate::kernel_inode::RefreshCall>("RefreshCall")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/handover.schema"));
     }
 }

@@ -7,10 +7,11 @@ use std::time::Duration;
 use rustix::fs::{Advice, fadvise};
 
 use crate::mappings::*;
+use crate::reply_trap::{READ_OPCODE, kill_worker_before_request};
 use crate::support::*;
 use crate::system_calls::*;
 use crate::threads::{ChildProcess, spawn_blocked_thread};
-use crate::workers::run_with_cluster;
+use crate::workers::{REPLACE, inject_fault, run_with_cluster};
 
 const DIRTY_OFFSETS: [usize; 3] = [0, PAGE_SIZE, 100 * PAGE_SIZE];
 
@@ -132,5 +133,43 @@ fn check_reads_in_second_outage(kills_readers: bool) {
         });
         drop(pause);
         readers.into_iter().for_each(|reader| reader.join().unwrap().unwrap());
+    });
+}
+
+/// The probe ends the inflation. The call of that refresh waits for the page, and zeroes it after its worker has ended.
+#[test]
+fn refresh_of_a_killed_worker_zeroes_no_remote_write() {
+    let cluster = start_cluster(2);
+    let [local, remote] = create_file(&cluster, 2);
+    let _second_file =
+        std::thread::scope(|scope| scope.spawn(|| cluster.open_file(0, "file")).join().unwrap());
+    wait_until("the size is inflated", || is_inflated(&local));
+    let mapping = Mapping::new(&local, PAGE_SIZE);
+    std::thread::scope(|scope| {
+        let extend_file = || {
+            wait_until("the refresh has set the size", || {
+                rustix::fs::fgetxattr(&local, "security.capability", &mut [0; 64]).unwrap_err();
+                get_cached_size(&local) == 2
+            });
+            scope.spawn(|| remote.write_all_at(&[2; 2], 2).unwrap());
+            wait_until("the write is stored", || read_content(&remote).len() == 4);
+        };
+        kill_worker_before_request(&cluster, READ_OPCODE, extend_file, || mapping.store_byte(0, 3));
+    });
+    mapping.sync_pages();
+    assert_eq!(read_content(&remote), [3, 1, 2, 2]);
+}
+
+#[test]
+fn workers_that_end_during_their_first_update_drop_the_pages() {
+    run_with_cluster("defaults", |cluster| {
+        let [file, _remote] = create_file(cluster, PAGE_SIZE);
+        let mapping = Mapping::new(&file, PAGE_SIZE);
+        assert_eq!(mapping.load_byte(0), 1);
+        let _pause = pause_storage_servers(cluster);
+        wait_until("the page is dropped", || {
+            inject_fault(cluster, REPLACE);
+            mapping.count_cached_pages() == 0
+        });
     });
 }

@@ -16,6 +16,7 @@ const PTRACE_GET_SYSCALL_INFO: libc::c_long = 0x420e;
 const PTRACE_SYSCALL_INFO_ENTRY: u64 = 1;
 pub const RMDIR_OPCODE: u64 = 11;
 pub const RENAME_OPCODE: u64 = 12;
+pub const READ_OPCODE: u64 = 15;
 const RELEASE_OPCODE: u64 = 18;
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
 const KILL_TIMEOUT: Duration = Duration::from_secs(120);

@@ -506,7 +506,7 @@ impl CacheState {
         let size = self.get_refresh_size(size)?;
         self.record_sent_size(size);
         if !self.has_applied_size(size) {
-            self.truncations.push((call_id, size));
+            self.record_truncation(call_id, size);
         }
         // An unknown size has no bounds, and the append offsets have `size` already.
         if self.is_size_unknown {
@@ -515,6 +515,10 @@ impl CacheState {
             self.widen_size(size);
         }
         Some(size)
+    }
+
+    pub(super) fn record_truncation(&mut self, call_id: u64, size: u64) {
+        self.truncations.push((call_id, size));
     }
 
     pub(super) fn find_truncation(&self, call_id: u64) -> Option<u64> {
