@@ -54,6 +54,9 @@ impl KernelInode {
             }
         };
         self.dequeue_update();
+        // The update waits for the cluster, and the predecessor's lease can end first. A drop of pages needs no server.
+        let inode = self.clone();
+        tokio::spawn(async move { inode.invalidate_unlocked_pages().await });
         _ = timeout(PERMIT_TIMEOUT, self.wait_until_current()).await;
     }
 }
