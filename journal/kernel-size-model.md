@@ -17,7 +17,7 @@ cargo test --package stripefs-fuse --lib model -- --ignored   # over 20 million 
 | Another mount | Up to two writes or truncates in sequence |
 | Delays | Any step of a caller, a request or the update runs next, and any timeout can pass. |
 | One fault | An error or a cancellation before or after the commit; a failed notification; a lost lease; a replaced worker |
-| Invariants | The bounds contain `i_size`. An append is within the append offsets, and is inspected. No measurement is unexpected. A reader's size includes the changes that have returned, and excludes truncated bytes. A seek returns no inflated size. An idle mount has the true size and a lease, or the inflated size. |
+| Invariants | The bounds contain `i_size`. An append is within the append offsets, and is inspected. No measurement is unexpected. A reader's size includes the changes that have returned, and excludes truncated bytes. A seek returns no inflated size. With a reader, only a truncate's reply finds another size, and its record says so. An idle mount has the true size and a lease, or the inflated size. |
 | Progress | From each state, a path without faults lets all calls return and the mount become idle. That finds deadlocks, but not starvation. |
 
 It checks the listed scenarios, and not their product. CI has each call beside one remote change, and each pair without one. The long run adds each fault, two remote changes, and the pairs
@@ -38,6 +38,7 @@ A `Defect` omits or falsifies a call of the state, so the product has no switch.
 | An extension counts as applied | `failed_aio_write_makes_append_overwrite`, `killed_limited_write_makes_append_overwrite_data`, and `preempted_`, `limited_` and `waiting_write_hides_synced_write` |
 | A closed file's reply is forgotten | `preempted_chmod_makes_append_overwrite` |
 | A recall waits for no extension | `preempted_append_exposes_bytes_past_end`, as far as the size |
+| A lost lease inflates the size beside a forced reply | `long_preempted_chmod_discards_stores`, as far as the size |
 | No measurement | With either of the first two, the append overwrites. With the measurement it does not, in those orders. |
 | A timeout counts as evidence, a failed raise as done; no record for the next worker or of `CREATE`; no lock call | No reproducer has these for the size alone. |
 
@@ -54,6 +55,7 @@ None of these was run on a mount. Each fix in the state was also reverted by han
 | [`chmod` at the inflated size](bugs/chmod_replaces_inflated_size_without_lease.md) | Until the next update |
 | [A remote extension between two size changes](bugs/extension_between_size_changes_is_deferred.md) | The same |
 | [A notification after a forced reply](bugs/obsolete_notification_exceeds_bounds.md) | The same |
+| [A raise after the reply to a `chmod`](bugs/long_preempted_chmod_discards_stores.md) | None, but the caller discards pages |
 | [A measurement beside a raise](bugs/measurement_beside_raise_is_misread.md) | None |
 | Open: [`CREATE` of an open file](bugs/create_of_open_file_undoes_size.md) | While the mount is idle |
 | Open: [the model's exceptions](bugs/late_steps_give_brief_wrong_size.md) | Until the next update |

@@ -31,7 +31,7 @@ This is from the source of Linux 6.12.124. The runs were on 7.3, whose source wa
 
 The kernel assigns a write's ID under the inode lock, unless its queue of 8,192 background requests fills at that instant. Only then can an earlier asynchronous write pass for evidence.
 A mount that cannot call itself has neither the lock call nor the marker. It continues after 100 ms, and corrects the size at the next evidence.
-So does an update after one lease if the marker [may be lost](bugs/repeated_upgrade_hangs_file.md).
+So does an update after one lease if the marker [may be lost](bugs/repeated_upgrade_hangs_file.md), unless `/proc` shows the thread as runnable.
 
 ## Invariants
 
@@ -39,8 +39,8 @@ So does an update after one lease if the marker [may be lost](bugs/repeated_upgr
 |---|---|---|
 | 0 | No error in the bounds makes an append overwrite data. | `size_checks`: a second lower bound falls to each size that leaves the mount, and rises only by `statx`. A write at or above it that seems to be an overwrite waits for a measurement. A contradiction logs "the kernel has an unexpected size". |
 | 1 | The bounds contain the kernel's size, whichever steps run or are skipped. | `extensions`: a reply only widens them. Unless the size is inflated, a notification raises it after each extending commit, and only its end raises the lower bound. |
-| 2 | No recall is acknowledged, no open returns and no size is changed while a reply could undo it. | `replies`: an update waits for the marker. It lowers or raises by a refresh while a truncate may be discarding pages, because the kernel refuses that until the end. The record outlives the last handle and the worker. A truncate's recall waits for an overtaken write while no other is running. |
-| 3 | The kernel's zeros never count as stores, and the mount drops their page. | A punched range is filled with zeros until the evidence, and its recalls wait. Bytes after a size that may rise are kept in a persistent record, and replace zeros in a write-back. A truncate drops the pages from its requested size on. |
+| 2 | No recall is acknowledged, no open returns and no size is changed while a reply could undo it. | `replies`: an update waits for the marker. It lowers or raises by a refresh while a truncate may be discarding pages, because the kernel refuses that until the end. Not even a lost lease inflates the size before the marker of a `chmod`, `link` or `CREATE`. The record outlives the last handle and the worker. A truncate's recall waits for an overtaken write while no other is running. |
+| 3 | The kernel's zeros never count as stores, and the mount drops their page. | A punched range is filled with zeros until the evidence, and its recalls wait. Bytes after a size that may rise are kept in a persistent record, and replace zeros in a write-back. A truncate drops the pages from its requested size on. A refresh's call [outlives its worker](bugs/reload_zeroes_remote_write.md) too. |
 | 4 | A page read never waits without end for a step that can lock its page. | A read has one park time, after which `splice` gets `EINTR`. A refresh's calls keep their last page until they return, and changes wait for that. A truncate to the same size waits for no recall of pages. |
 | 5 | A call that succeeds because it has observed a size publishes that size. | `publish_observed_size` |
 
@@ -57,6 +57,7 @@ So does an update after one lease if the marker [may be lost](bugs/repeated_upgr
 | Take `FORGET` as evidence | Rejected. The kernel queues it apart from the requests, and also sends it for an inode that it keeps. |
 | Inspect the flags of each write above the measured size | Rejected. The thread of an asynchronous overwrite may be in a later append, and a polling thread delays the inspection. |
 | Measure only under the exclusive lock | Rejected. That lock call would stop all writers of the file behind one write to an unreachable object. A synchronous write holds the lock during its own measurement. |
+| Inflate the size beside an unapplied `chmod`, and delay the update until its caller has returned | Rejected. That caller waits for the page of a parked read, which must then continue at the old size. A store to the last page could still be zeroed, and only the lock call shows the return. |
 | `EAGAIN` for a refused `splice` | [Built, and replaced by `EINTR`](bugs/copy_by_sendfile_fails_with_eagain.md). |
 | An inline raise if no handle is readable | [Built, and removed](bugs/readahead_on_write_only_file_hangs_mount.md). It had saved about 120 µs of CPU time for each extension. |
 
@@ -76,20 +77,21 @@ The first build has only invariant 0, and the second also has unrelated changes.
 | `chmod` of a closed file | 270 to 290 | 320 to 340 | 1,992 to 2,091 | 1,840 to 3,281 |
 
 Invariant 0 costs one call of the mount on itself for the first overwrite after an open or an inflation, and for each overwrite of bytes that were added since the last measurement.
-The handover store has three new kinds of record, which a worker of 0.5.0 ignores.
+The handover store has four new kinds of record, which a worker of 0.5.0 ignores.
 
 ## What remains
 
-No reply can be revoked, so these stay. By the source, none loses a synced write.
+No reply can be revoked, so these stay.
 
-- A forced reply that is applied after the lease has ended lowers the size until the next refresh: a brief false end of file, or `SIGBUS`.
+- A forced reply that is applied after the lease has ended keeps the old size until the next refresh: a false end of file, or `SIGBUS`. A truncate that changes the size can also zero a store that precedes its return.
+- A notification that its update has given up can start after a later `chmod` has its reply, whose caller then discards pages.
 - A truncate that is acknowledged beside a running local write lets the reply of a write expose the zeros of a last page to `sendfile`, until the evidence.
 - A remote write that returns during an overlapping local punch can show as zeros until the punch's evidence. Its recall waits 100 ms for a punch without a reply, so this needs a slower one, or [a `rename` that delays its lock call](bugs/rename_delays_evidence_of_punch.md).
 - If a refresh outlasts its lease without its last page, because that fetch has failed or the worker gets no CPU, its call can discard a store that follows the next update at once.
 - The first open of a file whose slot was evicted trusts the latest replies. Only one older reply can be applied after them, and an open has both a lookup and a permission check, so that needs a displacement too. Invariant 0 covers the appends.
 - The reply to `CREATE` is not persistent, and a worker of 0.5.0 leaves no record. The next worker corrects the size after its lock call.
 - A late store into a hole can land after another mount has truncated and extended the file, because a primary's list of overwrites has no truncates.
-- A store of the value that a stale page already has is not written, even if the program has read another mount's running write with `pread`.
+- A store of the value that a stale page already has is not written, even if the program has learned of another mount's running write, except [from a read on the same mount](bugs/store_after_read_of_running_write_is_lost.md).
 
 [The model of the size](kernel-size-model.md) has found [further brief cases](bugs/late_steps_give_brief_wrong_size.md), and [a lasting one for `CREATE`](bugs/create_of_open_file_undoes_size.md).
 It also shows [a limit of invariant 0](bugs/measurement_beside_raise_is_misread.md).
