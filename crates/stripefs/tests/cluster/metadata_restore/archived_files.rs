@@ -522,7 +522,9 @@ fn a_file_is_damaged_if_its_tier_has_returned_to_an_abandoned_location() {
     cluster.run_command("metadata backup backups");
     cluster.release_files("mnt/0/file");
     cluster.wait_for_deletions();
-    fs::rename(cluster.get_directory().join("replacement"), cluster.get_directory().join("lost")).unwrap();
+    // The marker stays, since a location without it may only be unmounted.
+    let archive = cluster.query_json("status")["tier"]["archive"].as_str().unwrap().to_owned();
+    fs::remove_dir_all(cluster.get_directory().join(format!("replacement/{archive}/0"))).unwrap();
     cluster.run_command("tier configure nodes/archive");
     wait_for_labels(cluster, 0, 2);
     let report = cluster.restore_metadata("backups --tier nodes/archive", 0..2, 3);
