@@ -70,7 +70,8 @@ impl<'a> Poller<'a> {
 
     /// Returns false once the session has ended, and true once the leader may need the other kind of requests.
     async fn run_renewals(&mut self, is_separate: bool) -> bool {
-        let (context, mut first_term, mut backoff) = (self.context, None, Duration::ZERO);
+        // Only a leader that has answered before and after the refusal of a poll is known to be the one that refused it.
+        let (context, refusing_term, mut backoff) = (self.context, self.sample_term, Duration::ZERO);
         while !self.session.has_ended() {
             context.cache.release_retained_opens(context.runtime.get_boot_time());
             // Only this task remains once the user has dropped every handle.
@@ -100,9 +101,7 @@ impl<'a> Poller<'a> {
                 continue;
             }
             backoff = Duration::ZERO;
-            if let Some(id) = self.acknowledged.filter(|_| is_separate)
-                && *first_term.get_or_insert(id.leader_term) != id.leader_term
-            {
+            if is_separate && self.acknowledged.is_some() && self.sample_term != refusing_term {
                 return true;
             }
         }

@@ -103,6 +103,13 @@ impl JobTable {
     }
 
     fn record_statistics(&mut self, key: SeriesKey, statistics: Box<JobStatistics>, now: BootTime) {
+        // A series only grows, and a separate report can overtake the one in a poll.
+        let count_calls = |statistics: &JobStatistics| {
+            statistics.latencies.iter().map(Distribution::get_count).fold(0, u64::saturating_add)
+        };
+        if self.statistics.get(&key).is_some_and(|(known, _)| count_calls(known) > count_calls(&statistics)) {
+            return;
+        }
         if let Some((_, time)) = self.statistics.insert(key, (statistics, now)) {
             self.report_order.remove(&(time, key));
         }

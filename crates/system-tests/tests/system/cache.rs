@@ -357,7 +357,9 @@ async fn an_open_needs_the_quorum_while_a_list_of_all_layout_locks_is_unanswered
     let cluster = Cluster::start().await;
     let (_writer, reader, link) = start_clients(&cluster).await;
     let file = reader.resolve_path(ROOT, "/file").await.unwrap();
-    for (uid, loses_renewal_replies) in [(1, false), (2, true), (3, false)] {
+    // Only separate renewals can keep the read leases while the session's are lost.
+    for (uid, loses_renewal_replies) in (1..).zip([false, true, false, false, true, false]) {
+        let uses_polls = uid <= 3;
         let (sender, receiver) = std::sync::mpsc::channel();
         link.set_interceptor(move |request| match request {
             Request::Metadata(MetadataRequest::Namespace(NamespaceRequest::Open(open))) => {
@@ -369,7 +371,13 @@ async fn an_open_needs_the_quorum_while_a_list_of_all_layout_locks_is_unanswered
             {
                 Fault::DelayReply(SESSION_TIMEOUT)
             }
-            // Only separate renewals can keep the read leases meanwhile.
+            Request::Metadata(MetadataRequest::Session(SessionRequest::PollSession(_))) if uses_polls => {
+                if loses_renewal_replies {
+                    Fault::DelayReply(SESSION_TIMEOUT)
+                } else {
+                    Fault::None
+                }
+            }
             request => refuse_polls(request),
         });
         for _ in 0..13 {

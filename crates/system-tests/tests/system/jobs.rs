@@ -206,3 +206,24 @@ async fn statistics_survive_the_replacement_of_a_worker_and_of_the_leader() {
         sleep_seconds(15).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_does_not_revert_the_statistics_of_a_report_that_has_overtaken_it() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_mount();
+    client.open_session().await.unwrap();
+    for job in 1..=20 {
+        let accounts = [job, 100 + job].map(|job| (client.create_account(0), job));
+        let call_count = 30 + u64::from(job);
+        accounts[0].0.set_job(job);
+        for _ in 0..call_count {
+            sleep(Duration::from_millis(100)).await;
+            accounts[0].0.record_metadata_latency(Duration::from_micros(1));
+        }
+        // Its activation reports both jobs.
+        accounts[1].0.set_job(accounts[1].1);
+        sleep_seconds(6).await;
+        let latencies = client.get_job(job, 0).await.unwrap().statistics.latencies;
+        assert_eq!(latencies.iter().map(|latencies| latencies.sum).sum::<u64>(), call_count, "job {job}");
+    }
+}
