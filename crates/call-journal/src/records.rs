@@ -56,9 +56,6 @@ impl From<&Operation> for MutationKind {
             Operation::WriteReference { offset, ref slice, .. } => {
                 Self::Write { offset, length: slice.get_length() }
             }
-            Operation::StageWrite(ref write) => {
-                Self::Write { offset: write.offset, length: write.slice.get_length() }
-            }
             Operation::Append { minimum_offset, is_exact, unit_end, ref data, .. } => {
                 Self::Append { minimum_offset, is_exact, unit_end, length: data.get_length() }
             }

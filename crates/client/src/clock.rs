@@ -51,7 +51,7 @@ impl ClockEstimate {
         *self.sample.lock()
     }
 
-    pub(crate) fn get_recent_sample(&self, now: BootTime) -> Option<ClockSample> {
+    fn get_recent_sample(&self, now: BootTime) -> Option<ClockSample> {
         self.sample.lock().filter(|sample| now - sample.receive_time < MAX_SAMPLE_AGE)
     }
 

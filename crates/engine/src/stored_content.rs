@@ -28,12 +28,6 @@ impl From<Content> for StoredContent<Payload> {
     }
 }
 
-impl<B> From<ReferenceSlice> for StoredContent<B> {
-    fn from(slice: ReferenceSlice) -> Self {
-        Self::Reference(slice)
-    }
-}
-
 pub(crate) fn convert_record(record: Record) -> Record<StoredContent<Payload>> {
     let Ok(record) = record.map_data(|content| Ok::<_, Infallible>(content.into()));
     record

@@ -29,12 +29,6 @@ impl From<Payload> for Content {
     }
 }
 
-impl From<ReferenceSlice> for Content {
-    fn from(slice: ReferenceSlice) -> Self {
-        Self::Reference(slice)
-    }
-}
-
 impl Data for Content {
     fn get_length(&self) -> u64 {
         match self {

@@ -53,18 +53,6 @@ pub enum CodingDefect {
     DeleteNeededSurplus,
     /// A writer frees a surplus fragment before the last regular one is durable.
     FreeSurplusEarly,
-    /// A primary aborts a staged write unless it finds all fragments.
-    AbortWithoutProof,
-    /// A primary commits a staged write whatever the shards answer.
-    CommitStagedWriteBlindly,
-    /// A staged write commits before its decision is durable on the write set.
-    CommitBeforeDecisionIsDurable,
-    /// A client counts the fragments of a staged write after its window.
-    IgnoreStagingWindow,
-    /// A read does not wait for the writes that were acknowledged before their commit.
-    ReadPastStagedWrite,
-    /// An append picks its offset although a staged write is undecided.
-    AppendPastStagedWrite,
 }
 
 impl CodingDefect {

@@ -7,10 +7,9 @@ use serde::{Deserialize, Serialize};
 use stripefs_layout::{ClientId, Epoch, Generation, Sequence, Timestamp, Version};
 
 use crate::Payload;
-use crate::coding::{Content, ReferenceSlice};
+use crate::coding::Content;
 use crate::object::GenerationChange;
 pub use crate::placeholder::Placeholder;
-use crate::staging::StagedWrite;
 
 /// A replica that misses more epochs with writes than this cannot validate its tail, and copies it again.
 const MAX_EPOCH_START_COUNT: usize = 64;
@@ -43,13 +42,6 @@ pub struct WriteId {
     pub number: u64,
     /// The client retries no mutation of this object with a lower number.
     pub watermark: u64,
-}
-
-impl WriteId {
-    /// Returns whether both belong to attempts of one mutation.
-    pub fn is_same_write(self, other: Self) -> bool {
-        (self.client, self.number) == (other.client, other.number)
-    }
 }
 
 /// All offsets are file offsets.
@@ -92,13 +84,6 @@ pub enum Mutation<D = Content> {
     MarkUnfilled {
         ranges: Vec<Range<u64>>,
     },
-    /// Commits as a `Write`, or without an effect, as a later `DecideWrite` says. Needs cluster version 6.
-    StageWrite(Box<StagedWrite>),
-    /// Gives the `StageWrite` at `sequence` its data, or aborts it. It has no effect at its own version.
-    DecideWrite {
-        sequence: Sequence,
-        slice: Option<ReferenceSlice>,
-    },
 }
 
 /// What a mutation does to the bytes of an object.
@@ -126,9 +111,7 @@ impl<D: Data> Mutation<D> {
             Self::Extend { .. }
             | Self::AdvanceFill { .. }
             | Self::Placeholder(_)
-            | Self::MarkUnfilled { .. }
-            | Self::StageWrite(_)
-            | Self::DecideWrite { .. } => None,
+            | Self::MarkUnfilled { .. } => None,
             Self::ChangeGeneration(change) => {
                 change.truncate_offset.map(|offset| Effect::Erase(offset..u64::MAX))
             }
@@ -139,7 +122,6 @@ impl<D: Data> Mutation<D> {
     pub fn get_offset(&self) -> u64 {
         match self {
             Self::Placeholder(placeholder) => placeholder.get_mutation().get_offset(),
-            Self::StageWrite(write) => write.offset,
             _ => self.get_effect().map_or(0, |effect| effect.get_range().start),
         }
     }
@@ -179,8 +161,6 @@ impl<D> Entry<D> {
             Mutation::ChangeGeneration(change) => Mutation::ChangeGeneration(change),
             Mutation::Placeholder(placeholder) => Mutation::Placeholder(placeholder),
             Mutation::MarkUnfilled { ranges } => Mutation::MarkUnfilled { ranges },
-            Mutation::StageWrite(write) => Mutation::StageWrite(write),
-            Mutation::DecideWrite { sequence, slice } => Mutation::DecideWrite { sequence, slice },
         };
         let Self { version, write_id, modification_time, .. } = self;
         Ok(Entry { version, write_id, modification_time, mutation })
@@ -268,11 +248,7 @@ impl ObjectAttributes {
                 self.copied_overflows
                     .drain(..self.copied_overflows.len().saturating_sub(MAX_COPIED_OVERFLOW_COUNT));
             }
-            Mutation::Punch { .. }
-            | Mutation::Fill { .. }
-            | Mutation::MarkUnfilled { .. }
-            | Mutation::StageWrite(_)
-            | Mutation::DecideWrite { .. } => {}
+            Mutation::Punch { .. } | Mutation::Fill { .. } | Mutation::MarkUnfilled { .. } => {}
             Mutation::AdvanceFill { end } => self.backed_range.start = self.backed_range.start.max(*end),
             Mutation::Extend { size } => self.size = self.size.max(*size),
             Mutation::ChangeGeneration(change) => {

@@ -29,7 +29,6 @@ mod placeholder;
 pub mod recode;
 mod reference_encoding;
 mod slice_encoding;
-pub mod staging;
 pub mod storage;
 pub mod timing;
 pub mod verification;

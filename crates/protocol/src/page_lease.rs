@@ -145,9 +145,6 @@ impl Footprint {
                 let end = offset.saturating_add(slice.get_length());
                 Self::Fixed { range: *offset..end, size: end }
             }
-            Operation::StageWrite(write) => {
-                Self::Fixed { range: write.get_range(), size: write.get_range().end }
-            }
             Operation::Append { unit_end, data, .. } => {
                 Self::Append { length: data.get_length(), unit_end: *unit_end }
             }

@@ -30,7 +30,6 @@ use crate::page_lease::{
     Recalls, ReleasePageLease, SizeBound, Subscribe, Subscribed, Subscription, Unsubscribe,
 };
 use crate::recode::{RecodeObject, RecodeStatus};
-use crate::staging::{DecideWrite, FindFragment, FragmentPresence, StagedWrite};
 use crate::verification::{
     CodewordCheck, ListReplicaSlices, RestoreFragment, SharedSlicePage, VerifyReferences,
 };
@@ -96,10 +95,6 @@ define_requests! {
         FreeSurplusFragment => (),
         // From the controller.
         FindOmittedCopy => Option<ArchiveCopyId>,
-        // From clients.
-        DecideWrite => (),
-        // From other storage servers.
-        FindFragment => FragmentPresence,
         // From clients.
         PollChannel => Option<ChannelReply>,
         // From other storage servers.
@@ -248,9 +243,6 @@ pub enum Operation {
         /// It replaces a `WriteBack` without a `read_version`.
         is_write_back: bool,
     },
-    /// Replaces the `WriteReference` of a first attempt, and is answered once it is durable. Any later attempt aborts it.
-    /// `NotReady` asks for such an attempt. Needs cluster version 6.
-    StageWrite(Box<StagedWrite>),
 }
 
 impl Operation {
@@ -261,7 +253,6 @@ impl Operation {
             Self::WriteReference { offset, slice, is_write_back: false } => {
                 Some(*offset..offset.saturating_add(slice.get_length()))
             }
-            Self::StageWrite(write) => Some(write.get_range()),
             Self::Punch { range } => Some(range.clone()),
             _ => None,
         }

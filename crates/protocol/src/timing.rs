@@ -19,10 +19,6 @@ pub const POLL_QUIET_DURATION: Duration = Duration::from_millis(1250);
 pub const WRITE_ATTEMPT_LIFETIME: Duration = Duration::from_secs(4);
 /// The interval at which a waiting client extends an attempt's deadline. The rest of the lifetime is left for that to arrive.
 pub const DEADLINE_EXTENSION_INTERVAL: Duration = Duration::from_millis(1500);
-/// The client of a staged write counts the fragments that are durable within this time of its request.
-pub const STAGING_WINDOW: Duration = Duration::from_millis(250);
-/// A fragment that is absent this long after a primary got the staged write was not counted.
-pub const STAGING_PROOF_DELAY: Duration = Duration::from_millis(280);
 /// The library returns a retryable error once data has been unreachable for this long.
 pub const UNREACHABLE_TIMEOUT: Duration = STALL_LIMIT;
 /// How long a write waits while the controller still expects to make room for it.
@@ -121,8 +117,6 @@ const _: () = {
     assert_fits(&[SILENCE_TIMEOUT, CONGESTION_TIMEOUT], STALL_LIMIT);
     assert_fits(&[WRITE_ATTEMPT_LIFETIME], STALL_LIMIT);
     assert_fits(&[NO_SPACE_TIMEOUT], STALL_LIMIT);
-    // The client of a staged write stops counting fragments before a primary takes their absence as proof.
-    assert_fits(&[STAGING_WINDOW], STAGING_PROOF_DELAY);
 
     // A holder renews in time. A lease counts from the end of the last poll, so it must cover one.
     assert_fits(&[crate::metadata::LIMITED_REPORT_INTERVAL, LEASE_RENEWAL_MARGIN], LEASE_DURATION);

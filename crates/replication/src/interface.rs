@@ -9,7 +9,6 @@ use stripefs_protocol::history::{Extent, Mutation, ObjectAttributes, WriteId, Wr
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::peer::PeerMessage;
-use stripefs_protocol::staging::StagedWrite;
 use stripefs_protocol::storage::{Operation, ServerClock, StorageError};
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_protocol::{Payload, VersionSet};
@@ -140,11 +139,4 @@ pub enum Output<T> {
     Reply(T, Result<Reply, StorageError>),
     /// Tell the controller, which alone can change the configuration.
     Report(Epoch, Problem),
-    /// Ask the shards for the fragments of `write` while [`crate::Replica::awaits_decision`], and call
-    /// [`crate::Replica::handle_decision`]. Only a query that begins after `proof_time` can abort it.
-    QueryShards {
-        version: Version,
-        write: Box<StagedWrite>,
-        proof_time: BootTime,
-    },
 }

@@ -12,10 +12,8 @@ mod primary;
 mod progress;
 mod replica;
 mod requests;
-mod staging;
 mod state;
 
 pub use interface::*;
 pub use replica::Replica;
-pub use staging::{FragmentState, Verdict, WriteDecision, WriteOutcome, judge_staged_write};
 pub use state::{Record, ReplicaState};

@@ -1,11 +1,10 @@
 //! What a replica has in every role: its state, what of it is durable, and its pending outputs.
 
-use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use stripefs_layout::{Epoch, Sequence};
 use stripefs_protocol::VersionSet;
-use stripefs_protocol::history::{Entry, Mutation};
+use stripefs_protocol::history::Mutation;
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::peer::{
@@ -91,7 +90,7 @@ impl<T> LocalReplica<T> {
         }
         let mut extents = Vec::new();
         self.state.apply_record(Record::Commit(last), |extent| extents.push(extent));
-        let (last, mut versions) = (self.state.committed.sequence, VersionSet::default());
+        let mut versions = VersionSet::default();
         versions.insert_range(first..last.get_next());
         if !self.state.covered.contains_prefix(last) {
             // Omits the placeholders.
@@ -104,15 +103,10 @@ impl<T> LocalReplica<T> {
         let state = &self.state;
         let rollback_epoch = self.options.rollback_epoch;
         let is_ahead = state.get_position() > primary_position;
-        // A decision can follow the last generation, so a disk that lacks it does not have the whole history.
-        let entries = state
-            .list_decided_entries()
-            .take_while(|entry| !matches!(entry.mutation, Mutation::StageWrite(_)));
-        let get_generation = |entry: Cow<Entry>| match &entry.mutation {
+        let tail_generation = state.tail.iter().rev().find_map(|entry| match &entry.mutation {
             Mutation::ChangeGeneration(change) => Some(change.generation),
             _ => None,
-        };
-        let tail_generation = entries.filter_map(get_generation).last();
+        });
         ReplicaSummary {
             last_generation: tail_generation.unwrap_or(state.committed.attributes.generation),
             position: state.get_position(),

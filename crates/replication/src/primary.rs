@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
 use stripefs_layout::{BootTime, Epoch, Generation, MIB, Sequence, Timestamp, Version};
 use stripefs_protocol::coding::Content;
@@ -17,14 +16,11 @@ use crate::local::LocalReplica;
 use crate::overflow::RangeWatches;
 use crate::progress::{MemberFailure, MemberProgress};
 use crate::requests::{Blocker, Requests, Uncommitted, UnconfirmedRead};
-use crate::staging::Stages;
-use crate::{Defect, MutationRequest, RecodeRequest, Record, ReplicaState, Reply, Request, RequestKind};
+use crate::{Defect, MutationRequest, RecodeRequest, Record, Reply, Request, RequestKind};
 
 /// The tail is held in memory and sent whole in an activation, so new mutations wait at these limits.
 const MAX_TAIL_BYTES: u64 = 16 * MIB;
 const MAX_TAIL_LENGTH: usize = 1024;
-/// A read that has waited for a staged write is probably followed by more.
-const STAGING_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Primary {
@@ -35,15 +31,10 @@ pub(crate) struct Primary {
     /// Reads wait too, because the loss of this write set would undo the tail that they see.
     pub is_history_unsaved: bool,
     members: Vec<MemberProgress>,
-    /// The attributes after the whole tail, without the size of undecided staged writes.
+    /// The attributes after the whole tail.
     head: ObjectAttributes,
     /// Every read waits for this to commit: the inherited tail, and the latest generation change.
     read_barrier: Sequence,
-    /// Every read waits for this too: the last write that was acknowledged before its commit.
-    acknowledged: Sequence,
-    pub stages: Stages,
-    /// Until then, staged writes are refused.
-    staging_pause_end: BootTime,
     /// The data size and deadline of each entry in the tail.
     tail: VecDeque<(u64, BootTime)>,
     tail_bytes: u64,
@@ -54,12 +45,6 @@ pub(crate) struct Primary {
 
 fn get_data_size(entry: &Entry) -> u64 {
     entry.mutation.get_data().map_or(0, Content::get_encoded_size)
-}
-
-fn compute_head(state: &ReplicaState) -> ObjectAttributes {
-    let mut head = state.committed.attributes.clone();
-    state.list_decided_entries().for_each(|entry| head.apply_entry(&entry));
-    head
 }
 
 impl Primary {
@@ -74,18 +59,15 @@ impl Primary {
             .map(|to| MemberProgress::start(local, to, activations.next(), round))
             .collect();
         let state = &local.state;
-        let mut stages = Stages::default();
-        state.tail.iter().for_each(|entry| stages.record_entry(entry, local.conditions.now, true));
+        let mut head = state.committed.attributes.clone();
+        state.tail.iter().for_each(|entry| head.apply_entry(entry));
         Self {
             epoch: state.activated_epoch,
             is_provisional: false,
             is_history_unsaved: false,
             members,
-            head: compute_head(state),
+            head,
             read_barrier: state.get_last_sequence(),
-            acknowledged: Sequence::default(),
-            stages,
-            staging_pause_end: BootTime::default(),
             tail: state.tail.iter().map(|entry| (get_data_size(entry), BootTime::default())).collect(),
             tail_bytes: state.tail.iter().map(get_data_size).sum(),
             round,
@@ -194,16 +176,15 @@ impl Primary {
                     .iter()
                     .rposition(|(_, deadline)| *deadline < local.conditions.now)
                     .map_or(0, |index| index + 1);
-                let required = Sequence(local.state.committed.sequence.0 + expired_count as u64)
-                    .max(self.read_barrier)
-                    .max(self.acknowledged);
+                let required =
+                    Sequence(local.state.committed.sequence.0 + expired_count as u64).max(self.read_barrier);
                 requests.reads.push(UnconfirmedRead { request, round: self.round + 1, required });
             }
         }
     }
 
     /// Returns the last version that reads see, and the attributes after it. `None` while a provisional
-    /// primary's tail is not durable or not decided, since a restart would then undo what a read has seen.
+    /// primary's tail is not durable, since a restart would then undo what a read has seen.
     fn get_visible_state<'a, T>(
         &'a self,
         local: &'a LocalReplica<T>,
@@ -212,8 +193,7 @@ impl Primary {
             return Some((local.state.committed.sequence, &local.state.committed.attributes));
         }
         let last = local.state.get_last_sequence();
-        (self.get_durable_sequence(local) == Some(last) && !self.stages.has_undecided())
-            .then_some((last, &self.head))
+        (self.get_durable_sequence(local) == Some(last)).then_some((last, &self.head))
     }
 
     /// Returns the last version that the whole write set has, once all of it has activated the epoch.
@@ -225,10 +205,6 @@ impl Primary {
     /// Does everything that the last input has made possible.
     pub fn advance_requests<T>(&mut self, local: &mut LocalReplica<T>, requests: &mut Requests<T>) {
         let is_active = self.advance_commit(local, requests);
-        if !requests.decisions.is_empty() {
-            self.assign_decisions(local, requests);
-        }
-        self.stages.request_queries(local);
         if !requests.generation_changes.is_empty() {
             self.assign_generation_changes(local, requests);
         }
@@ -249,12 +225,6 @@ impl Primary {
                         Err(StorageError::StaleGeneration { current: self.head.generation }),
                     )
                 }
-                RequestKind::Mutate(MutationRequest {
-                    operation: Operation::Append { .. } | Operation::CopyOverflow { .. },
-                    ..
-                }) if self.stages.has_undecided() && !CodingDefect::AppendPastStagedWrite.is_injected() => {
-                    requests.defer_request(request, Blocker::Decision, 0)
-                }
                 RequestKind::Fill(mutation) => self.assign_fill(local, requests, request.token, mutation),
                 RequestKind::Recode(_) => self.assign_recode(local, requests, request),
                 _ => self.assign_mutation(local, requests, request),
@@ -274,64 +244,15 @@ impl Primary {
         if self.is_provisional {
             return true;
         }
-        local.commit_entries(self.epoch, self.stages.limit_commit(durable));
+        local.commit_entries(self.epoch, durable);
         let committed_count = self.tail.len().saturating_sub(local.state.tail.len());
         self.tail_bytes -= self.tail.drain(..committed_count).map(|(size, _)| size).sum::<u64>();
         let committed = local.state.committed.sequence;
-        self.stages.remove_committed(committed);
-        // Every later history has what the whole write set has, so a staged write delays no later one.
-        let mut index = 0;
-        while let Some(write) =
-            requests.uncommitted.get(index).filter(|write| write.version.sequence <= durable)
+        while let Some(write) = requests.uncommitted.pop_front_if(|write| write.version.sequence <= committed)
         {
-            let sequence = write.version.sequence;
-            if write.needs_commit && sequence > committed {
-                index += 1;
-            } else if let Some(write) = requests.uncommitted.remove(index) {
-                if sequence > committed && !CodingDefect::ReadPastStagedWrite.is_injected() {
-                    self.acknowledged = self.acknowledged.max(sequence);
-                }
-                local.send_reply(write.token, write.result);
-            }
+            local.send_reply(write.token, write.result);
         }
         true
-    }
-
-    /// Decisions ignore the limits of the tail, which cannot shrink without them.
-    fn assign_decisions<T>(&mut self, local: &mut LocalReplica<T>, requests: &mut Requests<T>) {
-        for decision in std::mem::take(&mut requests.decisions) {
-            if let Some(mutation) = self.stages.create_mutation(decision) {
-                self.append_decision(local, requests, mutation);
-            }
-        }
-        self.head = compute_head(&local.state);
-    }
-
-    fn append_decision<T>(
-        &mut self,
-        local: &mut LocalReplica<T>,
-        requests: &mut Requests<T>,
-        decision: Mutation,
-    ) {
-        if let Mutation::DecideWrite { sequence, slice: None } = decision {
-            let writes = requests.uncommitted.iter_mut();
-            for write in writes.filter(|write| write.version.sequence == sequence && write.result.is_ok()) {
-                write.result = Err(StorageError::NotReady);
-            }
-        }
-        self.append_entry(local, None, decision, BootTime(u64::MAX));
-        if !self.stages.has_undecided() {
-            self.retry_deferred(local, requests);
-        }
-    }
-
-    /// Returns whether a write may keep the later ones from committing. Its client repeats a refused one unstaged.
-    fn accepts_staged_write<T>(&self, local: &LocalReplica<T>, requests: &Requests<T>, id: WriteId) -> bool {
-        local.conditions.now >= self.staging_pause_end
-            && requests.find_oldest_deferred(Blocker::Decision).is_none()
-            && self.tail.len() < MAX_TAIL_LENGTH / 4
-            && self.tail_bytes < MAX_TAIL_BYTES / 4
-            && !self.stages.contains_write(id)
     }
 
     fn assign_generation_changes<T>(&mut self, local: &mut LocalReplica<T>, requests: &mut Requests<T>) {
@@ -359,35 +280,22 @@ impl Primary {
                 | Operation::WriteReference { is_write_back: true, .. }
                 | Operation::WatchRange { .. }
         );
-        if matches!(request.operation, Operation::StageWrite(_)) {
-            if !requests.staged_attempts.insert(request.get_attempt_id())
-                || !self.accepts_staged_write(local, requests, request.id)
-            {
-                return local.send_reply(token, Err(StorageError::NotReady));
-            }
-        } else if let Some(sequence) = self.stages.find_undecided_write(request.id) {
-            // Only a first attempt is staged, and its client never reports success for it after it has sent another.
-            self.append_decision(local, requests, Mutation::DecideWrite { sequence, slice: None });
-        }
-        // A refusal is final only once no later epoch can commit the staged attempt.
-        let follows_abort = self.stages.contains_write(request.id);
         // The duplicate check comes first: an original that has a version is not undone by any refusal.
         let original = find_original(local, request.id).transpose();
-        let (version, result) =
-            match original.unwrap_or_else(|| self.assign_version(local, requests, generation, request)) {
-                Ok((version, offset)) => (version, Ok(Reply::Mutated { offset })),
-                // A refused append moves to another object, which cannot detect a duplicate. So the entries
-                // that caused the refusal must commit first, and then refuse any delayed attempt too. After a
-                // conflict, the client examines the committed entries.
-                Err(error) => {
-                    let last = local.state.tail.back().filter(|_| is_conditional || follows_abort);
-                    (last.map(|entry| entry.version), Err(error))
-                }
-            };
+        let (version, result) = match original
+            .unwrap_or_else(|| self.assign_version(local, requests, generation, request))
+        {
+            Ok((version, offset)) => (version, Ok(Reply::Mutated { offset })),
+            // A refused append moves to another object, which cannot detect a duplicate. So the entries
+            // that caused the refusal must commit first, and then refuse any delayed attempt too. After a
+            // conflict, the client examines the committed entries.
+            Err(error) => {
+                (local.state.tail.back().filter(|_| is_conditional).map(|entry| entry.version), Err(error))
+            }
+        };
         let Some(version) = version else { return local.send_reply(token, result) };
         let index = requests.uncommitted.partition_point(|write| write.version.sequence <= version.sequence);
-        let needs_commit = is_conditional && result.is_err();
-        requests.uncommitted.insert(index, Uncommitted { token, version, result, needs_commit });
+        requests.uncommitted.insert(index, Uncommitted { token, version, result });
     }
 
     fn assign_fill<T>(
@@ -406,9 +314,7 @@ impl Primary {
         };
         let result = Ok(Reply::Mutated { offset: 0 });
         match version {
-            Some(version) => {
-                requests.uncommitted.push_back(Uncommitted { token, version, result, needs_commit: true })
-            }
+            Some(version) => requests.uncommitted.push_back(Uncommitted { token, version, result }),
             None => local.send_reply(token, result),
         }
     }
@@ -458,9 +364,7 @@ impl Primary {
             }
         };
         match local.state.tail.back().map(|entry| entry.version) {
-            Some(version) => {
-                requests.uncommitted.push_back(Uncommitted { token, version, result, needs_commit: true })
-            }
+            Some(version) => requests.uncommitted.push_back(Uncommitted { token, version, result }),
             None => local.send_reply(token, result),
         }
     }
@@ -529,7 +433,6 @@ impl Primary {
             Operation::WriteReference { offset, slice, .. } => {
                 Mutation::Write { offset, data: Content::Reference(slice) }
             }
-            Operation::StageWrite(write) => Mutation::StageWrite(write),
             Operation::Append { minimum_offset, is_exact, unit_end, data } => {
                 let offset = minimum_offset.max(self.head.size).max(self.head.append_end);
                 let overflows_at = |offset: u64| offset.saturating_add(data.get_length()) > unit_end;
@@ -583,10 +486,7 @@ impl Primary {
         self.head.apply_entry(&entry);
         if let Some(effect) = entry.mutation.get_effect().filter(|_| origin.is_some()) {
             self.range_watches.record_change(&effect.get_range());
-        } else if let Mutation::StageWrite(write) = &entry.mutation {
-            self.range_watches.record_change(&write.get_range());
         }
-        self.stages.record_entry(&entry, local.conditions.now, false);
         self.tail.push_back((get_data_size(&entry), deadline));
         self.tail_bytes += get_data_size(&entry);
         let committed = local.state.committed.sequence;
@@ -619,13 +519,6 @@ impl Primary {
                 );
             }
         }
-        let waits_for_stage = |read: &UnconfirmedRead<T>| {
-            read.request.kind == RequestKind::ReadData
-                && self.stages.limit_commit(read.required) < read.required
-        };
-        if requests.reads.iter().any(waits_for_stage) {
-            self.staging_pause_end = local.conditions.now + STAGING_PAUSE;
-        }
         let confirmed_round =
             if local.has_defect(Defect::SkipReadConfirmation) { u64::MAX } else { get_confirmed_round(self) };
         let Some((visible, attributes)) = self.get_visible_state(local) else { return };
@@ -641,7 +534,7 @@ impl Primary {
             } else if request.generation < attributes.generation && !is_listing {
                 Err(StorageError::StaleGeneration { current: attributes.generation })
             } else {
-                let extents = local.state.list_decided_entries().filter_map(|entry| entry.get_extent());
+                let extents = local.state.tail.iter().filter_map(Entry::get_extent);
                 // A fill changes no byte of the file.
                 let uncommitted =
                     (committed < visible).then(|| extents.filter(|extent| !extent.is_fill).collect());
@@ -679,8 +572,7 @@ impl Primary {
     }
 }
 
-/// Returns the offset of an earlier attempt of `id`, with the version that it depends on if it is not committed yet.
-/// A staged attempt counts once it is decided to commit.
+/// Returns the offset of an earlier attempt of `id`, with its version if it is not committed yet.
 fn find_original<T>(
     local: &LocalReplica<T>,
     id: WriteId,
@@ -689,20 +581,15 @@ fn find_original<T>(
         WriteStatus::Applied(write) => Ok(Some((None, write.offset))),
         WriteStatus::Obsolete => Err(StorageError::ObsoleteWrite),
         WriteStatus::Unknown => {
-            let is_attempt = |entry: &&Entry| entry.write_id.is_some_and(|other| other.is_same_write(id));
-            Ok(local.state.tail.iter().filter(is_attempt).find_map(|entry| {
-                let version = match entry.mutation {
-                    Mutation::StageWrite(_) => {
-                        local
-                            .state
-                            .find_decision(entry.version.sequence)
-                            .filter(|(_, slice)| slice.is_some())?
-                            .0
-                    }
-                    _ => entry.version,
-                };
-                Some((Some(version), entry.mutation.get_offset()))
-            }))
+            let is_original = |entry: &&Entry| {
+                entry.write_id.is_some_and(|other| (other.client, other.number) == (id.client, id.number))
+            };
+            Ok(local
+                .state
+                .tail
+                .iter()
+                .find(is_original)
+                .map(|entry| (Some(entry.version), entry.mutation.get_offset())))
         }
     }
 }

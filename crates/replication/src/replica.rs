@@ -1,6 +1,6 @@
 //! The state machine's inputs, and the changes between its roles.
 
-use stripefs_layout::{Epoch, Generation, Sequence};
+use stripefs_layout::{Epoch, Generation};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::history::{CommittedPrefix, Entry, Extent, Mutation};
 use stripefs_protocol::metadata::Problem;
@@ -15,7 +15,7 @@ use crate::progress::MemberFailure;
 use crate::requests::{Blocker, Requests};
 use crate::{
     BLOCKED_TICKS, Conditions, MutationRequest, Output, REPORT_TICKS, Record, ReplicaOptions, ReplicaState,
-    Request, SILENCE_TICKS, WriteDecision,
+    Request, SILENCE_TICKS,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -117,24 +117,6 @@ impl<T> Replica<T> {
             let deadline = self.requests.extended_deadlines.entry(id).or_default();
             *deadline = call.deadline.time.max(*deadline);
         }
-    }
-
-    /// Returns whether this is the primary of `epoch`, and the staged write at `sequence` is undecided.
-    pub fn awaits_decision(&self, epoch: Epoch, sequence: Sequence) -> bool {
-        matches!(&self.role, Role::Primary(primary) if primary.epoch == epoch && primary.stages.is_undecided(sequence))
-    }
-
-    /// Ignores a decision whose staged write is unknown or decided.
-    pub fn handle_decision(&mut self, conditions: Conditions, decision: WriteDecision) {
-        self.local.conditions = conditions;
-        let is_staged = |entry: &Entry| matches!(&entry.mutation, Mutation::StageWrite(write) if write.get_codeword() == decision.codeword);
-        if !matches!(self.role, Role::Member)
-            && self.local.state.tail.iter().any(is_staged)
-            && self.requests.decisions.iter().all(|other| other.codeword != decision.codeword)
-        {
-            self.requests.decisions.push(decision);
-        }
-        self.advance_role();
     }
 
     pub fn handle_request(&mut self, conditions: Conditions, request: Request<T>) {
@@ -337,7 +319,6 @@ impl<T> Replica<T> {
         let error = StorageError::NotPrimary { epoch: self.local.state.fenced_epoch };
         self.requests.refuse_configure_calls(&mut self.local, &error);
         self.requests.generation_changes.clear();
-        self.requests.decisions.clear();
     }
 
     fn advance_role(&mut self) {

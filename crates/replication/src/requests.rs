@@ -7,7 +7,7 @@ use stripefs_protocol::object::GenerationChange;
 use stripefs_protocol::storage::StorageError;
 
 use crate::local::LocalReplica;
-use crate::{BLOCKED_TICKS, MutationRequest, REPORT_TICKS, Reply, Request, RequestKind, WriteDecision};
+use crate::{BLOCKED_TICKS, MutationRequest, REPORT_TICKS, Reply, Request, RequestKind};
 
 /// What a deferred request waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -15,8 +15,6 @@ pub(crate) enum Blocker {
     /// An active epoch, the request's generation, or missing data.
     NotReady,
     NoSpace,
-    /// The size, which depends on the decision about a staged write.
-    Decision,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -32,8 +30,6 @@ pub(crate) struct Uncommitted<T> {
     pub token: T,
     pub version: Version,
     pub result: Result<Reply, StorageError>,
-    /// Otherwise it suffices that the whole write set has `version`, which a staged write can keep from committing.
-    pub needs_commit: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -59,8 +55,6 @@ pub(crate) struct Requests<T> {
     /// Were refused for a reason that can end before their deadline. The client may have reported the failure, so
     /// a duplicate must be refused too.
     pub refused_attempts: BTreeSet<AttemptId>,
-    /// Their clients rely on the version that each has, so a duplicate gets none after an abort.
-    pub staged_attempts: BTreeSet<AttemptId>,
     /// The later deadlines of attempts whose clients still wait.
     pub extended_deadlines: BTreeMap<AttemptId, BootTime>,
     /// Waiting for the controller.
@@ -76,15 +70,12 @@ pub(crate) struct Requests<T> {
     pub reports_writes: bool,
     /// The newest list of changes from the controller, until they have versions.
     pub generation_changes: Vec<GenerationChange>,
-    /// They wait for the end of the fencing.
-    pub decisions: Vec<WriteDecision>,
 }
 
 impl<T> Requests<T> {
     pub fn new() -> Self {
         Self {
             refused_attempts: BTreeSet::new(),
-            staged_attempts: BTreeSet::new(),
             extended_deadlines: BTreeMap::new(),
             deferred: Vec::new(),
             unassigned: VecDeque::new(),
@@ -93,20 +84,17 @@ impl<T> Requests<T> {
             configure_calls: Vec::new(),
             reports_writes: false,
             generation_changes: Vec::new(),
-            decisions: Vec::new(),
         }
     }
 
     pub fn is_empty(&self) -> bool {
         self.deferred.is_empty()
             && self.refused_attempts.is_empty()
-            && self.staged_attempts.is_empty()
             && self.extended_deadlines.is_empty()
             && self.unassigned.is_empty()
             && self.uncommitted.is_empty()
             && self.reads.is_empty()
             && self.configure_calls.is_empty()
-            && self.decisions.is_empty()
     }
 
     /// Returns whether the attempt `id` may no longer get a version.
@@ -140,15 +128,13 @@ impl<T> Requests<T> {
 
     /// Ages the deferred requests, and refuses those that have waited too long.
     pub fn expire_deferred(&mut self, local: &mut LocalReplica<T>, is_serving: bool) {
-        for attempts in [&mut self.refused_attempts, &mut self.staged_attempts] {
-            while attempts.first().is_some_and(|attempt| attempt.0 < local.conditions.now) {
-                attempts.pop_first();
-            }
+        while self.refused_attempts.first().is_some_and(|attempt| attempt.0 < local.conditions.now) {
+            self.refused_attempts.pop_first();
         }
         self.extended_deadlines.retain(|_, deadline| *deadline >= local.conditions.now);
         self.deferred.iter_mut().for_each(|deferred| deferred.tick_count += 1);
         let has_expired = |deferred: &mut Deferred<T>| match deferred.blocker {
-            Blocker::NotReady | Blocker::Decision => deferred.tick_count >= BLOCKED_TICKS,
+            Blocker::NotReady => deferred.tick_count >= BLOCKED_TICKS,
             // The client asks the controller whether a retry can succeed.
             Blocker::NoSpace => deferred.tick_count >= REPORT_TICKS,
         };
@@ -161,8 +147,8 @@ impl<T> Requests<T> {
                     }
                     local.send_reply(token, Err(StorageError::NoSpace))
                 }
-                _ if is_serving => local.send_reply(token, Err(StorageError::NotReady)),
-                _ => local.refuse_as_not_primary(token),
+                Blocker::NotReady if is_serving => local.send_reply(token, Err(StorageError::NotReady)),
+                Blocker::NotReady => local.refuse_as_not_primary(token),
             }
         }
     }

@@ -3,13 +3,12 @@
 //! The state machine and the storage engine each apply the same records to a [`ReplicaState`]: the first
 //! when it issues a record, the second when the record is durable and again during recovery.
 
-use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{Epoch, Sequence, Version};
+use stripefs_layout::{Epoch, Sequence};
 use stripefs_protocol::VersionSet;
-use stripefs_protocol::coding::{Content, ReferenceSlice};
+use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::{CommittedPrefix, Data, Entry, EpochStarts, Extent, Mutation, ObjectState};
 use stripefs_protocol::object::{Member, ObjectIdentity};
 use stripefs_protocol::peer::{Activation, HistoryPosition};
@@ -73,20 +72,6 @@ impl<D> ReplicaState<D> {
         self.tail.back().map_or(self.committed.sequence, |entry| entry.version.sequence)
     }
 
-    pub fn find_entry(&self, sequence: Sequence) -> Option<&Entry<D>> {
-        self.tail.get(sequence.0.checked_sub(self.committed.sequence.get_next().0)?.try_into().ok()?)
-    }
-
-    /// Returns the version and the data of the tail's decision about the staged write at `staged`.
-    pub(crate) fn find_decision(&self, staged: Sequence) -> Option<(Version, Option<&ReferenceSlice>)> {
-        self.tail.iter().find_map(|entry| match &entry.mutation {
-            Mutation::DecideWrite { sequence, slice } if *sequence == staged => {
-                Some((entry.version, slice.as_ref()))
-            }
-            _ => None,
-        })
-    }
-
     pub fn get_position(&self) -> HistoryPosition {
         HistoryPosition { activated_epoch: self.activated_epoch, last: self.get_last_sequence() }
     }
@@ -139,34 +124,7 @@ impl<D> ReplicaState<D> {
     }
 }
 
-impl<D: Data + Clone + From<ReferenceSlice>> ReplicaState<D> {
-    /// Returns the tail as it will commit. An undecided staged write stays as it is.
-    pub fn list_decided_entries(&self) -> impl Iterator<Item = Cow<'_, Entry<D>>> {
-        self.tail.iter().map(|entry| self.apply_decision(entry, |_| true).unwrap_or(Cow::Borrowed(entry)))
-    }
-
-    /// Returns `None` for a staged write, unless the tail has a decision whose version `is_in_history`.
-    fn apply_decision<'a>(
-        &self,
-        entry: &'a Entry<D>,
-        is_in_history: impl Fn(Version) -> bool,
-    ) -> Option<Cow<'a, Entry<D>>> {
-        let Mutation::StageWrite(write) = &entry.mutation else { return Some(Cow::Borrowed(entry)) };
-        let (version, sequence) = (entry.version, entry.version.sequence);
-        let (_, slice) = self.find_decision(sequence).filter(|(decision, _)| is_in_history(*decision))?;
-        Some(Cow::Owned(match slice {
-            Some(slice) => Entry {
-                mutation: Mutation::Write { offset: write.offset, data: slice.clone().into() },
-                ..*entry
-            },
-            // Without its ID, a later attempt counts as new.
-            None => {
-                let mutation = Mutation::DecideWrite { sequence, slice: None };
-                Entry { version, write_id: None, modification_time: None, mutation }
-            }
-        }))
-    }
-
+impl<D: Data + Clone> ReplicaState<D> {
     /// Applies `record`, and passes each extent that it commits or imports to `store_extent`, which must
     /// keep, for each byte, the last extent with the highest precedence; see [`Extent`].
     pub fn apply_record(&mut self, record: Record<D>, mut store_extent: impl FnMut(Extent<D>)) {
@@ -175,7 +133,7 @@ impl<D: Data + Clone + From<ReferenceSlice>> ReplicaState<D> {
             Record::Fence(epoch) => self.fenced_epoch = self.fenced_epoch.max(epoch),
             Record::Activate(activation) => self.activate_epoch(*activation, &mut store_extent),
             Record::Append(entry) => self.append_entry(entry),
-            Record::Commit(sequence) => self.commit_tail(sequence, |_| true, &mut store_extent),
+            Record::Commit(sequence) => self.commit_tail(sequence, &mut store_extent),
             Record::Resolve(prefix) => self.resolve_tail(&prefix, &mut store_extent),
             Record::Import { extents, versions } => {
                 extents.into_iter().for_each(store_extent);
@@ -206,19 +164,9 @@ impl<D: Data + Clone + From<ReferenceSlice>> ReplicaState<D> {
         }
     }
 
-    /// Stops at a staged write whose decision is not in the tail, or not known to be in the history.
-    fn commit_tail(
-        &mut self,
-        last: Sequence,
-        is_in_history: impl Fn(Version) -> bool,
-        store_extent: &mut impl FnMut(Extent<D>),
-    ) {
+    fn commit_tail(&mut self, last: Sequence, store_extent: &mut impl FnMut(Extent<D>)) {
         let mut first = self.committed.sequence.get_next();
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.version.sequence <= last) {
-            let Some(entry) = self.apply_decision(&entry, &is_in_history) else {
-                self.tail.push_front(entry);
-                break;
-            };
             if is_placeholder(&entry) {
                 self.covered.insert_range(first..entry.version.sequence);
                 first = entry.version.sequence.get_next();
@@ -236,7 +184,7 @@ impl<D: Data + Clone + From<ReferenceSlice>> ReplicaState<D> {
 
     fn resolve_tail(&mut self, prefix: &CommittedPrefix, store_extent: &mut impl FnMut(Extent<D>)) {
         if let Some(entry) = self.tail.iter().rfind(|entry| prefix.contains(entry.version)) {
-            self.commit_tail(entry.version.sequence, |version| prefix.contains(version), store_extent);
+            self.commit_tail(entry.version.sequence, store_extent);
         }
     }
 
@@ -245,9 +193,7 @@ impl<D: Data + Clone + From<ReferenceSlice>> ReplicaState<D> {
             CommittedPrefix { last: activation.committed.sequence, epoch_starts: activation.epoch_starts };
         self.resolve_tail(&prefix, store_extent);
         self.tail.retain(|entry| entry.version.sequence <= activation.retained);
-        self.commit_tail(prefix.last, |_| true, store_extent);
-        // A catch-up supplies the versions from a staged write on whose decision this replica has missed.
-        self.tail.retain(|entry| entry.version.sequence > prefix.last);
+        self.commit_tail(prefix.last, store_extent);
         if self.committed.sequence < prefix.last {
             self.committed = activation.committed;
         }

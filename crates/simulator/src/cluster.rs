@@ -107,12 +107,7 @@ impl Cluster {
         let observer = Arc::<DiskObserver>::default();
         let cluster = Arc::new(Self {
             executor: executor.clone(),
-            network: Network::new(
-                executor,
-                observer.clone(),
-                defect == Some(Defect::SkipSessionClose),
-                options.disturbs_staging,
-            ),
+            network: Network::new(executor, observer.clone(), defect == Some(Defect::SkipSessionClose)),
             recorder: recorder.clone(),
             consensus: MemoryCluster::new(
                 Arc::new(MetadataStateMachine),

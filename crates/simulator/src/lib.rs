@@ -66,8 +66,6 @@ pub struct Options {
     pub defect: Option<Defect>,
     /// Sweeps coded files many times a second, so that fences overtake the writes and fills in flight.
     pub sweeps_frequently: bool,
-    /// Loses the decisions of clients and delays their fragments, so that primaries decide the staged writes.
-    pub disturbs_staging: bool,
     /// Injects only this kind of fault, several at a time.
     pub fault: Option<Fault>,
     /// Fills the cluster in every seed, instead of in some.

@@ -30,9 +30,6 @@ struct Arguments {
     /// Sweeps coded files many times a second, so that fences overtake the writes in flight
     #[arg(long)]
     frequent_sweeps: bool,
-    /// Loses the decisions of clients and delays their fragments, so that primaries decide the staged writes
-    #[arg(long)]
-    disturb_staging: bool,
     /// Injects only this kind of fault, several at a time
     #[arg(long)]
     fault: Option<Fault>,
@@ -70,7 +67,6 @@ fn main() -> ExitCode {
         prints_trace: arguments.trace,
         defect: arguments.defect,
         sweeps_frequently: arguments.frequent_sweeps,
-        disturbs_staging: arguments.disturb_staging,
         fault: arguments.fault,
         fills_cluster: arguments.fill,
         is_overloaded: arguments.overload,

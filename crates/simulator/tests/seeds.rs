@@ -24,7 +24,6 @@ fn the_fixed_seeds_keep_every_guarantee() {
         "lock Lost",
         "coded write 4+1",
         "coded write 2+2",
-        "coded write, staged: true",
         "command Convert",
         "degraded codeword after lost disks: 2",
         "space Repack",
@@ -368,16 +367,6 @@ fn disks_that_are_unreadable_or_omitted_for_a_while_lose_nothing() {
             ControlFlow::Continue(())
         });
     }
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
-}
-
-#[test]
-fn staged_writes_that_their_primaries_decide_keep_every_guarantee() {
-    let mut failures = Vec::new();
-    run_seeds(0..40, Options { disturbs_staging: true, ..Options::default() }, |report| {
-        failures.extend(report.result.err().map(|violation| format!("seed {}: {violation}", report.seed)));
-        ControlFlow::Continue(())
-    });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 

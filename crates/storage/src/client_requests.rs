@@ -6,7 +6,7 @@ use std::sync::Arc;
 use stripefs_engine::ReplicaInfo;
 use stripefs_layout::{ClientId, Epoch, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ReplicaId, ShardId};
 use stripefs_protocol::Frame;
-use stripefs_protocol::coding::{CodewordId, ListReferences};
+use stripefs_protocol::coding::ListReferences;
 use stripefs_protocol::history::Data;
 use stripefs_protocol::page_lease::{Footprint, ListOverwrites, Subscribe, Subscribed, Unsubscribe};
 use stripefs_protocol::storage::{
@@ -55,7 +55,6 @@ pub(crate) struct ClientChange {
     /// It overwrites data, although a holder of dirty pages has not acknowledged their recall.
     pub fences_write_backs: bool,
     pub is_uncompared_write_back: bool,
-    pub staged_codeword: Option<CodewordId>,
 }
 
 pub(crate) struct Token {
@@ -102,10 +101,6 @@ pub(crate) fn check_operation(operation: &Operation) -> Result<(), StorageError>
                 )));
             }
             return check_range(&(*offset..offset.saturating_add(slice.get_length())), MAX_STRIPE_SIZE);
-        }
-        Operation::StageWrite(write) => {
-            let (offset, slice) = (write.offset, write.slice.clone());
-            return check_operation(&Operation::WriteReference { offset, slice, is_write_back: false });
         }
         Operation::CheckSpace => return Ok(()),
         Operation::Extend { size } => return check_range(&(0..*size), MAX_FILE_SIZE),
@@ -247,14 +242,7 @@ impl Token {
         let (target, replica, now) = (&driver.target, driver.id, driver.conditions.now);
         let (continuation, mut reply) = match (continuation, result) {
             (Continuation::Mutate(change), Ok(Reply::Mutated { offset })) => {
-                if let Some(ClientChange {
-                    client,
-                    footprint,
-                    is_overwrite,
-                    fences_write_backs,
-                    staged_codeword,
-                    ..
-                }) = change
+                if let Some(ClientChange { client, footprint, is_overwrite, fences_write_backs, .. }) = change
                 {
                     let (range, _) = footprint.get_effect(offset);
                     driver.subscriptions.record_change(client, range.clone(), now);
@@ -263,7 +251,6 @@ impl Token {
                             client,
                             range,
                             fences_write_backs,
-                            staged_codeword,
                             now,
                         );
                     }

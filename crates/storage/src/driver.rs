@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_flow::Credit;
-use stripefs_layout::{BootTime, Generation, ReplicaId};
+use stripefs_layout::{BootTime, ReplicaId};
 use stripefs_protocol::coding::CodingGroup;
 use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::storage::StorageError;
@@ -20,7 +20,6 @@ use crate::completions::{FinishedRecord, finish_record};
 use crate::copy::{CatchUpProgress, Subscribers};
 use crate::io_class::{CodedWriteMeter, QueuedRecord, RecordLoad, RecordQueue};
 use crate::page_leases::Subscriptions;
-use crate::staged_writes::ShardQuery;
 use crate::target::{Slot, SlotState, Target};
 
 /// A loaded replica.
@@ -37,7 +36,6 @@ pub(crate) struct Driver {
     pub backing: Option<Arc<BackedObject>>,
     /// From the last `Configure` since the replica was loaded.
     pub groups: Vec<CodingGroup>,
-    pub group_generation: Generation,
     /// The newest one that has arrived since the replica was loaded.
     pub label: FileLabel,
     /// Until then, replies report that shared codewords were overwritten.
@@ -83,7 +81,6 @@ impl Driver {
             catch_up: None,
             backing: None,
             groups: Vec::new(),
-            group_generation: Generation::default(),
             label: FileLabel::default(),
             overwrite_report_end: BootTime::default(),
             next_expansion_report: BootTime::default(),
@@ -178,12 +175,6 @@ impl Driver {
                 Output::Report(epoch, problem) => {
                     self.target.node.problems.add_report(self.replica.get_state().identity, epoch, problem);
                 }
-                Output::QueryShards { version, write, proof_time } => {
-                    let (target, replica, state) = (self.target.clone(), self.id, self.replica.get_state());
-                    let (object, epoch) = (state.identity.object, state.activated_epoch);
-                    let query = ShardQuery { target, replica, object, epoch, version, write, proof_time };
-                    self.target.node.runtime.spawn(query.decide_write());
-                }
             }
         }
         if !self.is_ticking && self.replica.needs_ticks() {
@@ -196,7 +187,6 @@ impl Driver {
         if let Record::Activate(activation) = &record {
             self.target.damage.add_damaged_entries(self.id, &activation.entries);
         }
-        self.prepare_staged_writes(&record);
         self.subscriptions.report_record(&record);
         self.submitted_count += 1;
         let slot = self.slot.clone();

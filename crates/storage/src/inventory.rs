@@ -84,13 +84,7 @@ fn describe_replica(
         Err(StoreError::MissingReplica(_)) => {
             let state = store.load_replica(replica)?;
             let (mut attributes, mut covered) = (state.committed.attributes.clone(), state.covered.clone());
-            for entry in state.list_decided_entries() {
-                attributes.apply_entry(&entry);
-                // It may have been acknowledged.
-                if let Mutation::StageWrite(write) = &entry.mutation {
-                    attributes.size = attributes.size.max(write.get_range().end);
-                }
-            }
+            state.tail.iter().for_each(|entry| attributes.apply_entry(entry));
             covered.insert_range(state.committed.sequence.get_next()..state.get_last_sequence().get_next());
             let members =
                 state.write_set.iter().map(|member| (member.location.replica, member.location.target));

@@ -30,7 +30,6 @@ mod scrub;
 mod server;
 mod shards;
 mod space;
-mod staged_writes;
 mod stall;
 mod target;
 mod traffic;

@@ -10,7 +10,7 @@ use stripefs_layout::{ClusterVersion, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, 
 use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapBacking, MapReplica};
 use stripefs_protocol::coding::{Content, FreeFragments, FreeSurplusFragment, LocateFragments, SyncShard};
-use stripefs_protocol::history::{Entry, Mutation};
+use stripefs_protocol::history::Entry;
 use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::lease_channel::{ChannelCommand, RenewWatches};
 use stripefs_protocol::metadata::DiskHealth;
@@ -18,11 +18,10 @@ use stripefs_protocol::metadata::{MetadataError, ReportStop, Traffic};
 use stripefs_protocol::page_lease::{CoordinatorId, Footprint, PeerEnvelope, SubscriptionHandover};
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
 use stripefs_protocol::recode::RecodeObject;
-use stripefs_protocol::staging::FindFragment;
 use stripefs_protocol::storage::{
     CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, FindAbsentReplicas, FindDamagedReplicas,
-    FindOutdatedReplicas, Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, Operation, ProbeServer,
-    Read, ReadClock, StorageError, StorageRequest,
+    FindOutdatedReplicas, Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, ProbeServer, Read,
+    ReadClock, StorageError, StorageRequest,
 };
 use stripefs_protocol::verification::{ListReplicaSlices, ReportTargets, RestoreFragment, VerifyReferences};
 use stripefs_protocol::{AccessMode, Call, Capability, CapabilityKey, Frame};
@@ -239,7 +238,7 @@ impl StorageServer {
                         driver
                             .distribute_label(std::mem::take(&mut configure.label), &configure.configuration);
                         driver.update_backing(&target, &mut configure);
-                        driver.update_groups(&mut configure);
+                        driver.groups = std::mem::take(&mut configure.groups);
                         driver.subscriptions.begin_epoch(&configure.configuration);
                         target.node.read_only_lease.record_configuration(driver.id, &configure);
                         if configure.is_read_only {
@@ -325,18 +324,8 @@ impl Service for StorageServer {
                         && operation.get_overwritten_range().is_some(),
                     fences_write_backs: page_ordering.has_unacknowledged_recall,
                     is_uncompared_write_back: operation.is_uncompared_write_back(),
-                    staged_codeword: match &operation {
-                        Operation::StageWrite(write) => Some(write.get_codeword()),
-                        _ => None,
-                    },
                 }));
-                let check = check_operation(&operation).and_then(|()| match &operation {
-                    Operation::StageWrite(write) => {
-                        self.node.check_staged_write(write, access.capability.generation)
-                    }
-                    _ => Ok(()),
-                });
-                let kind = check.map(|()| {
+                let kind = check_operation(&operation).map(|()| {
                     RequestKind::Mutate(MutationRequest {
                         id,
                         deadline,
@@ -388,15 +377,6 @@ impl Service for StorageServer {
                     Err(error) => respond_with_error(responder, error),
                 }
             }
-            StorageRequest::DecideWrite(call)
-                if is_signed(&call.access.capability)
-                    && call.access.capability.mode == AccessMode::ReadWrite =>
-            {
-                match self.find_target(call.access.target) {
-                    Ok(target) => target.decide_write(call, responder),
-                    Err(error) => respond_with_error(responder, error),
-                }
-            }
             StorageRequest::PollRecalls(call) if is_signed(&call.capability) => {
                 self.node.coordinators.poll_recalls(call, responder)
             }
@@ -418,7 +398,6 @@ impl Service for StorageServer {
                 self.node.coordinators.publish_change(call, responder)
             }
             StorageRequest::ExtendDeadline(_)
-            | StorageRequest::DecideWrite(_)
             | StorageRequest::PollRecalls(_)
             | StorageRequest::PollChannel(_)
             | StorageRequest::ReleasePageLease(_)
@@ -484,11 +463,6 @@ impl Service for StorageServer {
             StorageRequest::LocateFragments(call) => {
                 self.spawn_query::<LocateFragments, _>(call.location.target, responder, |target| async move {
                     target.locate_intact_fragments(call.location.replica, call.keys).await
-                });
-            }
-            StorageRequest::FindFragment(call) => {
-                self.spawn_query::<FindFragment, _>(call.location.target, responder, |target| async move {
-                    target.find_fragment(call).await
                 });
             }
             StorageRequest::Configure(configure) => self.configure_object(configure, responder),
@@ -716,11 +690,7 @@ fn has_intact_data(message: &PeerMessage) -> bool {
         PeerBody::ToPrimary(MemberMessage::Fenced(summary)) => &summary.tail,
         _ => &[],
     };
-    entries.iter().all(|entry| match &entry.mutation {
-        Mutation::StageWrite(write) => write.slice.is_valid(),
-        Mutation::DecideWrite { slice, .. } => slice.iter().all(|slice| slice.is_valid()),
-        mutation => mutation.get_data().is_none_or(Content::is_valid),
-    })
+    entries.iter().filter_map(|entry| entry.mutation.get_data()).all(Content::is_valid)
 }
 
 fn refuse_message(node: &Node, message: &PeerMessage, error: &StorageError) {

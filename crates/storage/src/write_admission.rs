@@ -66,18 +66,12 @@ impl Driver {
             Operation::WriteReference { offset, slice, .. } => {
                 (Some(*offset), slice.get_length(), slice.reference.data_count, &[][..])
             }
-            Operation::StageWrite(write) => {
-                (Some(write.offset), write.slice.get_length(), write.slice.reference.data_count, &[][..])
-            }
             // An overflow completes an append that was charged already.
             _ => return None,
         };
         let growth_bytes = match operation {
             Operation::WriteReference { slice, .. } => {
                 compute_coded_charge(length, data_count, slice.reference.fragments.len())
-            }
-            Operation::StageWrite(write) => {
-                compute_coded_charge(length, data_count, write.slice.reference.fragments.len())
             }
             _ => length,
         };

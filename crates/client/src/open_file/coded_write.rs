@@ -16,7 +16,6 @@ use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::Lane;
 
 use super::OpenFile;
-use super::staged_write::StagingPolicy;
 use super::view::LayoutView;
 
 /// A write that the shards have not taken in this many generations stays inline.
@@ -33,7 +32,6 @@ pub(super) struct WritePattern {
     max_offset: u64,
     /// The writes since `max_offset` has increased.
     later_write_count: u32,
-    pub(super) staging: StagingPolicy,
 }
 
 impl WritePattern {
@@ -49,8 +47,8 @@ impl WritePattern {
 /// What the earlier attempts of one mutation have stored.
 #[derive(Default)]
 pub(super) struct CodedWrite {
-    pub(super) checksums: FragmentChecksums,
-    pub(super) codeword: Option<Codeword>,
+    checksums: FragmentChecksums,
+    codeword: Option<Codeword>,
     /// The write's part of a shared codeword. If a fence voids it, the write continues inline.
     pub(super) shared_slice: Option<ReferenceSlice>,
     failed_generation: Option<Generation>,
@@ -102,7 +100,7 @@ impl CodedWrite {
 impl LayoutView {
     pub(super) fn choose_lane(&self, object: ObjectId, operation: &Operation) -> Lane {
         match operation {
-            Operation::WriteReference { .. } | Operation::StageWrite(_) => Lane::Control,
+            Operation::WriteReference { .. } => Lane::Control,
             Operation::Write { data, .. }
                 if data.data.len() <= MAX_CONTROL_WRITE_SIZE && !self.groups.is_empty() =>
             {
@@ -176,7 +174,6 @@ impl OpenFile {
             let current = self.get_view();
             current.get_generation() > generation && !accepts_fragment(&current.groups, shard, generation)
         };
-        let start_time = self.context.runtime.get_boot_time();
         let (shards, codeword) = (&self.context.shards, &mut write.codeword);
         let Some(slice) = shards
             .store_data_until_fenced(access, generation, (&data.data, &write.checksums), codeword, &is_fenced)
@@ -192,7 +189,6 @@ impl OpenFile {
             self.refresh_if_older(SILENCE_TIMEOUT / 2);
             return None;
         };
-        self.write_pattern.lock().staging.record_latency(self.context.runtime.get_boot_time() - start_time);
         let is_write_back = matches!(operation, Operation::WriteBack { .. });
         Some(Operation::WriteReference { offset, slice, is_write_back })
     }

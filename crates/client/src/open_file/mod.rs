@@ -30,7 +30,6 @@ mod restripe;
 mod seek;
 mod shared_file;
 mod size;
-mod staged_write;
 mod view;
 mod whole_records;
 mod write;

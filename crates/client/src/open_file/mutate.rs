@@ -213,7 +213,6 @@ impl OpenFile {
             let mut reference = coded_write
                 .refer_to_shared_slice(&view, &mutation.operation)
                 .filter(|_| pinned_capability.is_none());
-            let mut staged_attempt = None;
             if !is_out_of_space
                 && capability == view.capability
                 && coded_write.is_possible(&view, object, &mutation.operation)
@@ -237,15 +236,8 @@ impl OpenFile {
                 }
                 transfer_count += u64::from(size > 0);
                 coded_generation = Some(view.get_generation());
-                let write = (object, &mutation.operation);
-                // A primary takes any other attempt as proof that the staged one was not reported as a success.
-                (reference, staged_attempt) = (!was_sent && recovered.is_none())
-                    .then(|| self.plan_staged_write(&view, write, coded_write, &mut codeword_credit))
-                    .flatten()
-                    .unzip();
-                if staged_attempt.is_none() {
-                    reference = Box::pin(self.encode_write(&view, write, coded_write)).await;
-                }
+                reference =
+                    Box::pin(self.encode_write(&view, (object, &mutation.operation), coded_write)).await;
                 if let Some(credit) = codeword_credit.take_if(|_| reference.is_some()) {
                     context.shards.credits.complete_codeword(credit, coded_write.get_mean_link_wait());
                 }
@@ -317,7 +309,7 @@ impl OpenFile {
                 modification_time,
                 operation,
             };
-            let mut record_expiry = |attempts: &mut Attempts, expiry| {
+            let mut record_expiry = |expiry| {
                 attempts.begin_attempt(expiry)?;
                 step.record_attempt(
                     &view.layout,
@@ -327,41 +319,15 @@ impl OpenFile {
                 );
                 Ok(())
             };
-            record_expiry(attempts, expiry)?;
+            record_expiry(expiry)?;
             transfer_count += u64::from(size > 0);
             if std::mem::replace(&mut was_sent, true) {
                 context.shards.credits.record_resend(size);
             }
             let mut extension =
                 DeadlineExtension::new(&call, mutation.lock_epoch, context.runtime.get_boot_time());
-            let is_staged = staged_attempt.is_some();
-            let reply = async {
-                let extend_deadline =
-                    || self.extend_deadline(target, &mut extension, |expiry| record_expiry(attempts, expiry));
-                let result = self.send_monitored_attempt(target, (lane, 0), call, extend_deadline).await;
-                // Every later call follows its version, so a cancellation waits for its expiry only for the sake of caches.
-                if is_staged && let Ok(response) = &result {
-                    attempts.end_attempt(extension.was_sent || !response.subscriptions.is_empty());
-                }
-                result
-            };
-            let result = match staged_attempt {
-                Some(staged) => {
-                    let write = (&mutation.operation, &mut *coded_write);
-                    Box::pin(self.run_staged_attempt((&view, target), write, staged, reply)).await
-                }
-                None => Some(reply.await),
-            };
-            let Some(result) = result else {
-                exactly_once.record_failure(
-                    attempt,
-                    &CallError::Service(StorageError::NotReady),
-                    extension.was_sent,
-                );
-                attempts.end_attempt(true);
-                retry.reset(context.runtime.get_boot_time());
-                continue;
-            };
+            let extend_deadline = || self.extend_deadline(target, &mut extension, &mut record_expiry);
+            let result = self.send_monitored_attempt(target, (lane, 0), call, extend_deadline).await;
             credit.filter(|_| result.is_ok()).into_iter().for_each(SendCredit::complete_request);
             let error = match result {
                 Ok(response) => {

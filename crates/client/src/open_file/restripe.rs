@@ -23,7 +23,6 @@ impl OpenFile {
                 Operation::Punch { .. }
                 | Operation::Append { .. }
                 | Operation::WriteReference { .. }
-                | Operation::StageWrite(_)
                 | Operation::CopyOverflow { .. }
                 | Operation::CheckSpace
                 | Operation::WriteBack { .. }

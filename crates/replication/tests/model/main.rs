@@ -4,13 +4,10 @@
 //! takes the scenario's next step at any time. Timers only retransmit and report, so the model has none.
 
 mod node;
-mod staging;
 mod system;
 
 use node::{Node, NodeIndex};
-use staging::StagingAction;
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use stripefs_protocol::defect::{CodingDefect, INJECTED_DEFECT};
 use stripefs_replication::Defect;
 use system::System;
 
@@ -32,9 +29,6 @@ struct Scenario {
     restart: Option<(NodeIndex, bool)>,
     defect: Option<Defect>,
     skips_swap_epoch_check: bool,
-    /// The first attempt of the first write is staged.
-    stages_write: bool,
-    coding_defect: Option<CodingDefect>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -47,7 +41,6 @@ enum Action {
     CatchUp { destination: NodeIndex, source: NodeIndex },
     ReportReady,
     TakeStep,
-    Staging(StagingAction),
 }
 
 fn list_members(system: &System) -> impl Iterator<Item = NodeIndex> + '_ {
@@ -89,12 +82,6 @@ impl Model for Scenario {
     }
 
     fn actions(&self, system: &System, actions: &mut Vec<Action>) {
-        if self.stages_write {
-            actions.extend(system.list_staging_actions().into_iter().map(Action::Staging));
-            if system.staging.is_none() {
-                return;
-            }
-        }
         actions.extend((0..system.network.len()).map(Action::Deliver));
         for (index, node) in system.nodes.iter().enumerate() {
             actions.extend((!node.unflushed.is_empty()).then_some(Action::Flush(index)));
@@ -133,10 +120,8 @@ impl Model for Scenario {
     }
 
     fn next_state(&self, system: &System, action: Action) -> Option<System> {
-        INJECTED_DEFECT.set(self.coding_defect);
         let mut next = system.clone();
         match action {
-            Action::Staging(action) => next.apply_staging_action(action),
             Action::Deliver(message_index) => next.deliver_message(message_index),
             Action::Flush(index) => next.update_node(index, Node::flush_record),
             Action::Write(index) => next.send_write(index),
@@ -161,31 +146,6 @@ impl Model for Scenario {
                 system.violation.is_none()
             }),
             Property::always("the acknowledged value is kept", Self::has_acknowledged_value),
-            Property::always("a decision names only durable fragments", |_, system: &System| {
-                system.has_referenced_fragments()
-            }),
-            Property::always(
-                "complete replicas with the same commit have the same byte",
-                |_, system: &System| {
-                    let disks = || {
-                        system.nodes.iter().map(|node| &node.visible).filter(|disk| disk.state.is_complete())
-                    };
-                    disks().all(|disk| {
-                        let prefix = disk.state.get_committed_prefix();
-                        // An import can be ahead of the commit.
-                        let is_comparable = |other: &&node::Disk| {
-                            other.state.committed.sequence == prefix.last
-                                && [disk, other]
-                                    .iter()
-                                    .all(|disk| disk.byte.is_none_or(|(sequence, _)| sequence <= prefix.last))
-                        };
-                        disks().filter(is_comparable).all(|other| other.byte == disk.byte)
-                    })
-                },
-            ),
-            Property::sometimes("a write passes an undecided one", |scenario: &Self, system: &System| {
-                !scenario.stages_write || scenario.max_attempt_count < 2 || system.has_passed_staged_write()
-            }),
             Property::sometimes(
                 "a write is acknowledged and the last step activates",
                 |scenario: &Self, system: &System| {
@@ -268,49 +228,5 @@ fn each_defect_is_found() {
             Scenario { defect: Some(defect), ..scenario },
             "clients see a linearizable, durable register",
         );
-    }
-}
-
-fn create_staged_scenario(node_count: usize, steps: &'static [Step]) -> Scenario {
-    Scenario { stages_write: true, ..create_scenario(node_count, steps) }
-}
-
-#[test]
-fn a_staged_write_is_ordered_with_its_retry_and_the_next_write() {
-    assert_safe(Scenario { max_attempt_count: 3, max_read_count: 2, ..create_staged_scenario(2, &[]) });
-}
-
-#[test]
-fn a_staged_write_survives_a_failover() {
-    assert_safe(create_staged_scenario(3, FAILOVER));
-    assert_safe(Scenario { max_attempt_count: 2, max_read_count: 0, ..create_staged_scenario(3, FAILOVER) });
-}
-
-#[test]
-fn a_staged_write_survives_the_restart_of_its_primary() {
-    let scenario = create_staged_scenario(2, &[Step::Reconfigure(&[0, 1])]);
-    assert_safe(Scenario { restart: Some((0, false)), ..scenario });
-}
-
-#[test]
-fn a_returning_replica_commits_no_staged_write_by_its_own_decision() {
-    assert_safe(create_staged_scenario(3, &[Step::Reconfigure(&[1]), Step::Reconfigure(&[1, 0])]));
-}
-
-#[test]
-fn each_defect_of_staged_writes_is_found() {
-    let scenario = create_staged_scenario(2, &[Step::Reconfigure(&[1])]);
-    assert_safe(scenario);
-    for (defect, property) in [
-        (CodingDefect::AbortWithoutProof, "the acknowledged value is kept"),
-        (CodingDefect::IgnoreStagingWindow, "clients see a linearizable, durable register"),
-        (CodingDefect::CommitStagedWriteBlindly, "a decision names only durable fragments"),
-        (CodingDefect::ReadPastStagedWrite, "clients see a linearizable, durable register"),
-        (CodingDefect::CommitBeforeDecisionIsDurable, "clients see a linearizable, durable register"),
-    ] {
-        let scenario = Scenario { coding_defect: Some(defect), ..scenario };
-        let checker =
-            scenario.checker().finish_when(HasDiscoveries::AnyOf([property].into())).spawn_dfs().join();
-        assert!(checker.discovery(property).is_some(), "{defect:?} does not violate: {property}");
     }
 }

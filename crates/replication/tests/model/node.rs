@@ -6,7 +6,7 @@ use bytes::Bytes;
 use stripefs_layout::{Epoch, ReplicaId, Sequence, TargetId};
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::Content;
-use stripefs_protocol::history::{Extent, Mutation};
+use stripefs_protocol::history::Extent;
 use stripefs_protocol::object::{ObjectIdentity, ReplicaLocation};
 use stripefs_replication::{Conditions, Defect, Record, Replica, ReplicaOptions, ReplicaState};
 
@@ -15,7 +15,6 @@ pub type NodeIndex = usize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Token {
     Write(u8),
-    Stage,
     Read,
     Configure(Epoch),
 }
@@ -29,10 +28,7 @@ pub fn get_location(index: NodeIndex) -> ReplicaLocation {
 }
 
 fn get_value(content: &Content) -> u8 {
-    match content {
-        Content::Bytes(payload) => payload.data[0],
-        Content::Reference(slice) => slice.reference.codeword.0[0],
-    }
+    content.get_payload().unwrap().data[0]
 }
 
 pub fn create_payload(value: u8) -> Payload {
@@ -57,12 +53,9 @@ impl Disk {
         self.byte.map_or(0, |(_, value)| value)
     }
 
-    /// Returns the highest value that is stored, committed or not. An undecided staged write counts.
+    /// Returns the highest value that is stored, committed or not.
     pub fn get_highest_value(&self) -> u8 {
-        let tail = self.state.list_decided_entries().filter_map(|entry| match &entry.mutation {
-            Mutation::StageWrite(write) => Some(get_value(&write.slice.clone().into())),
-            mutation => mutation.get_data().map(get_value),
-        });
+        let tail = self.state.tail.iter().filter_map(|entry| entry.mutation.get_data()).map(get_value);
         tail.fold(self.get_committed_value(), u8::max)
     }
 }

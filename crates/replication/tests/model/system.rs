@@ -13,7 +13,6 @@ use stripefs_replication::{
 };
 
 use crate::node::{Node, NodeIndex, Token, create_payload, get_location};
-use crate::staging::{STAGED_VALUE, Staging};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Violation {
@@ -43,9 +42,6 @@ pub struct System {
     pub read_count: u8,
     pub last_read_value: u8,
     pub crash_count: u8,
-    pub staging: Option<Staging>,
-    /// The sequence at which a replica has first committed the staged value.
-    staged_sequence: Option<Sequence>,
     pub violation: Option<Violation>,
 }
 
@@ -73,8 +69,6 @@ impl System {
             read_count: 0,
             last_read_value: 0,
             crash_count: 0,
-            staging: None,
-            staged_sequence: None,
             violation: None,
         };
         system.reconfigure_object(&[0, 1]);
@@ -141,16 +135,8 @@ impl System {
 
     /// Sends the first attempt of the next write, or a retry of it.
     pub fn send_write(&mut self, index: NodeIndex) {
-        let value = self.acknowledged_value + 1;
-        if let Some(staging) = self.staging.as_mut().filter(|_| value == STAGED_VALUE) {
-            staging.is_abandoned = true;
-        }
-        let operation = Operation::Write { offset: 0, data: create_payload(value) };
-        self.send_mutation(index, Token::Write(value), value, operation);
-    }
-
-    pub fn send_mutation(&mut self, index: NodeIndex, token: Token, value: u8, operation: Operation) {
         self.attempt_count += 1;
+        let value = self.acknowledged_value + 1;
         let request = MutationRequest {
             id: WriteId { client: ClientId(1), number: value.into(), watermark: value.into() },
             deadline: ServerClock {
@@ -160,9 +146,9 @@ impl System {
             exceeds_budget: false,
             prior_sequence: None,
             modification_time: Timestamp::default(),
-            operation,
+            operation: Operation::Write { offset: 0, data: create_payload(value) },
         };
-        self.send_request(index, token, RequestKind::Mutate(request));
+        self.send_request(index, Token::Write(value), RequestKind::Mutate(request));
     }
 
     pub fn send_read(&mut self, index: NodeIndex) {
@@ -202,7 +188,7 @@ impl System {
                 Some(Output::Commit { last, .. }) => node.visible.apply_record(Record::Commit(last)),
                 Some(Output::Send(message)) => self.network.push(Arc::new(message)),
                 Some(Output::Reply(token, reply)) => self.handle_reply(index, token, reply.ok()),
-                Some(Output::Report(..) | Output::QueryShards { .. }) => {}
+                Some(Output::Report(..)) => {}
                 // Nothing waits for a fence to be durable, so its timing adds states but no behaviour.
                 None if matches!(node.unflushed.front(), Some(Record::Fence(_))) => node.flush_record(),
                 None => break,
@@ -224,21 +210,19 @@ impl System {
         });
     }
 
-    pub fn record_acknowledgement(&mut self, value: u8, member_count: usize) {
-        self.acknowledged_value = self.acknowledged_value.max(value);
-        let holder_count = self.nodes.iter().filter(|node| node.durable.get_highest_value() >= value).count();
-        let has_lost_disk = self.nodes.iter().any(|node| node.options.rollback_epoch > Epoch(0));
-        if holder_count < member_count.min(2) - usize::from(has_lost_disk) {
-            self.violation = Some(Violation::AcknowledgedBeforeDurable);
-        }
-    }
-
     fn handle_reply(&mut self, index: NodeIndex, token: Token, reply: Option<Reply>) {
         match (token, reply) {
             (Token::Write(value), Some(_)) => {
-                self.record_acknowledgement(value, self.nodes[index].visible.state.write_set.len())
+                self.acknowledged_value = self.acknowledged_value.max(value);
+                let holder_count =
+                    self.nodes.iter().filter(|node| node.durable.get_highest_value() >= value).count();
+                let has_lost_disk = self.nodes.iter().any(|node| node.options.rollback_epoch > Epoch(0));
+                if holder_count
+                    < self.nodes[index].visible.state.write_set.len().min(2) - usize::from(has_lost_disk)
+                {
+                    self.violation = Some(Violation::AcknowledgedBeforeDurable);
+                }
             }
-            (Token::Stage, Some(_)) => self.handle_staging_reply(),
             (Token::Read, reply) => {
                 let (floor, early_snapshot) = (self.read_floor.take(), self.early_snapshot.take());
                 if let Some(Reply::Readable { required, .. }) = reply {
@@ -252,13 +236,8 @@ impl System {
             (Token::Configure(epoch), Some(_)) => self.is_activated |= epoch == self.configuration.epoch,
             (_, None) => {}
         }
-        let is_applied_twice =
-            self.nodes[index].visible.byte.is_some_and(|(sequence, value)| match self.staging {
-                Some(_) => value == STAGED_VALUE && *self.staged_sequence.get_or_insert(sequence) != sequence,
-                // Write n is the nth mutation, unless an earlier one was applied twice.
-                None => sequence.0 != u64::from(value),
-            });
-        if is_applied_twice {
+        // Write n is the nth mutation, unless an earlier one was applied twice.
+        if self.nodes[index].visible.byte.is_some_and(|(sequence, value)| sequence.0 != u64::from(value)) {
             self.violation = Some(Violation::AppliedTwice);
         }
     }

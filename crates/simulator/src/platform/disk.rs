@@ -11,7 +11,7 @@ use stripefs_engine::{
     ReplicaInfo, ScrubMark, ShardChange, ShardInfo, Store, StoreError, StoredFragment,
 };
 use stripefs_layout::{ObjectId, ReplicaId, Sequence};
-use stripefs_protocol::coding::FragmentKey;
+use stripefs_protocol::coding::{Content, FragmentKey};
 use stripefs_protocol::history::Extent;
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::storage::StoredReplica;
@@ -19,7 +19,7 @@ use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::ReplicaState;
 use tokio::sync::Notify;
 
-use super::observer::{DiskObserver, EntryContent, list_contents};
+use super::observer::{DiskObserver, list_contents};
 use super::{Host, Process, Random};
 
 /// How long a flush hangs before the engine reports [`DiskHealth::Stalled`].
@@ -32,7 +32,7 @@ pub(crate) struct Disk {
     pub host: Host,
     observer: Arc<DiskObserver>,
     /// The contents of the entries in each queued change.
-    queued_contents: Mutex<VecDeque<Vec<EntryContent>>>,
+    queued_contents: Mutex<VecDeque<Vec<Content>>>,
     change_queued: Notify,
     is_stalled: Mutex<bool>,
     /// What each change adds to the duration of a flush.

@@ -105,7 +105,6 @@ pub(crate) struct Network {
     process: Arc<Process>,
     max_latency_milliseconds: f64,
     drops_session_closes: bool,
-    disturbs_staging: bool,
     observer: Arc<DiskObserver>,
     state: Mutex<NetworkState>,
 }
@@ -115,13 +114,11 @@ impl Network {
         executor: &Arc<Executor>,
         observer: Arc<DiskObserver>,
         drops_session_closes: bool,
-        disturbs_staging: bool,
     ) -> Arc<Self> {
         Arc::new(Self {
             executor: executor.clone(),
             process: executor.start_process("network"),
             drops_session_closes,
-            disturbs_staging,
             observer,
             max_latency_milliseconds: *executor.random.choose_item(&[0.2, 2.0, 15.0]),
             state: Mutex::default(),
@@ -355,23 +352,11 @@ impl Transport for Endpoint {
         let route @ (caller, server, lane) = self.get_route(address, lane);
         self.network.executor.update_digest(&request.header);
         self.process.charge_message(&request);
-        let (random, mut added_delay) = (&self.network.executor.random, Duration::ZERO);
-        if matches!(server, Host::Storage(_)) && !matches!(caller, Host::Storage(_) | Host::Metadata(_)) {
-            match request.clone().decode() {
-                Ok(StorageRequest::PutFragment(call)) => {
-                    self.network.observer.record_sent_fragment(call.key, &call.data.data);
-                    if self.network.disturbs_staging && random.draw_bool(0.03) {
-                        added_delay = random.draw_duration(100.0..600.0);
-                    }
-                }
-                Ok(StorageRequest::DecideWrite(_))
-                    if self.network.disturbs_staging && random.draw_bool(0.7) =>
-                {
-                    let reason = "the decision was lost".into();
-                    return Box::pin(std::future::ready(Err(RpcError::ConnectionLost { address, reason })));
-                }
-                _ => {}
-            }
+        if matches!(server, Host::Storage(_))
+            && !matches!(caller, Host::Storage(_) | Host::Metadata(_))
+            && let Ok(StorageRequest::PutFragment(call)) = request.clone().decode()
+        {
+            self.network.observer.record_sent_fragment(call.key, &call.data.data);
         }
         let (events, receiver) = mpsc::unbounded_channel();
         let path = ReturnPath { network: self.network.clone(), route: (server, caller, lane), events };
@@ -383,8 +368,7 @@ impl Transport for Endpoint {
             receiver,
             timeout,
         ));
-        let mut link_delay = self.network.queue_on_links(route, Some(&request));
-        link_delay.constant += added_delay;
+        let link_delay = self.network.queue_on_links(route, Some(&request));
         if !(link_delay.get_total() + self.network.get_uplink_delay(route)).is_zero()
             && let Some(listener) = self.network.find_listener(server)
         {

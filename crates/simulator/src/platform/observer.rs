@@ -9,7 +9,6 @@ use rustc_hash::FxHashMap;
 use stripefs_engine::{Change, ShardChange};
 use stripefs_layout::Generation;
 use stripefs_protocol::coding::{CodewordId, Content, FragmentKey, Reference};
-use stripefs_protocol::history::{Entry, Mutation};
 use stripefs_replication::Record;
 use tokio::sync::oneshot;
 
@@ -18,25 +17,14 @@ use crate::history::{CELL_SIZE, Cell, decode_first_cells};
 
 const MIN_INLINE_COPY_COUNT: usize = 2;
 
-pub(crate) enum EntryContent {
-    Data(Content),
-    /// Its fragments may follow it.
-    Staged(Arc<Reference>),
-}
-
 /// Imports are left out, because only committed data is imported.
-pub(super) fn list_contents(change: &Change) -> Vec<EntryContent> {
+pub(super) fn list_contents(change: &Change) -> Vec<Content> {
     let entries = match change {
         Change::Apply(Record::Append(entry)) => std::slice::from_ref(entry),
         Change::Apply(Record::Activate(activation)) => &activation.entries,
         _ => &[],
     };
-    let get_content = |entry: &Entry| match &entry.mutation {
-        Mutation::StageWrite(write) => Some(EntryContent::Staged(write.slice.reference.clone())),
-        Mutation::DecideWrite { slice, .. } => Some(EntryContent::Data(slice.clone()?.into())),
-        mutation => mutation.get_data().cloned().map(EntryContent::Data),
-    };
-    entries.iter().filter_map(get_content).collect()
+    entries.iter().filter_map(|entry| entry.mutation.get_data()).cloned().collect()
 }
 
 /// A host, and how many servers it has had before.
@@ -71,13 +59,6 @@ fn extract_cell_bytes(index: u8, data: &[u8]) -> Vec<u8> {
     offsets.filter_map(|offset| data.get(offset.checked_sub(start)?).copied()).collect()
 }
 
-struct StagedCodeword {
-    reference: Arc<Reference>,
-    hosts: BTreeSet<Host>,
-    /// Zero while several fragments are not durable.
-    durable_count: usize,
-}
-
 /// Everything that has ever been durable, with the servers on which it was.
 #[derive(Default)]
 struct DurableData {
@@ -85,8 +66,6 @@ struct DurableData {
     /// Each reference with the number of its fragments that were durable before it.
     coded_cells: FxHashMap<Cell, Vec<(Arc<Reference>, usize)>>,
     references: FxHashMap<Arc<Reference>, BTreeSet<Host>>,
-    staged_codewords: FxHashMap<CodewordId, StagedCodeword>,
-    staged_cells: FxHashMap<Cell, CodewordId>,
     /// Each with the result of [`extract_cell_bytes`].
     fragments: FxHashMap<FragmentId, (Vec<u8>, BTreeSet<Server>)>,
     /// A replacement is another server, in its own failure domain. This count distinguishes it in `fragments`.
@@ -108,23 +87,6 @@ impl DurableData {
         count_distinct_servers(&servers).map(|count| (cells.collect(), count))
     }
 
-    fn count_staged_fragments(&mut self, codeword: CodewordId) {
-        let staged = self.staged_codewords.get(&codeword);
-        if let Some((cells, count)) = staged.and_then(|staged| self.list_protected_cells(&staged.reference)) {
-            self.staged_cells.extend(cells.into_iter().map(|cell| (cell, codeword)));
-            self.staged_codewords.entry(codeword).and_modify(|staged| staged.durable_count = count);
-        }
-    }
-
-    /// Returns each reference to `cell`, with the number of its copies and of its durable fragments.
-    fn list_references(&self, cell: Cell) -> impl Iterator<Item = (&Arc<Reference>, usize, usize)> {
-        let unstaged = self.coded_cells.get(&cell).into_iter().flatten();
-        let staged = self.staged_cells.get(&cell).map(|codeword| &self.staged_codewords[codeword]);
-        unstaged
-            .map(|(reference, durable_count)| (reference, self.references[reference].len(), *durable_count))
-            .chain(staged.map(|staged| (&staged.reference, staged.hosts.len(), staged.durable_count)))
-    }
-
     fn record_reference(&mut self, host: Host, reference: Arc<Reference>) {
         // Only the first copy counts, so that the fragments must be durable before any replica stores the reference.
         if !self.references.contains_key(&reference) {
@@ -144,21 +106,15 @@ pub(crate) struct DiskObserver {
 }
 
 impl DiskObserver {
-    pub fn record_durable_content(&self, host: Host, content: EntryContent) {
+    pub fn record_durable_content(&self, host: Host, content: Content) {
         let mut durable = self.durable.lock();
         match content {
-            EntryContent::Data(Content::Bytes(payload)) => {
+            Content::Bytes(payload) => {
                 for cell in decode_first_cells(&payload.data) {
                     durable.inline_cells.entry(cell).or_default().insert(host);
                 }
             }
-            EntryContent::Data(Content::Reference(slice)) => durable.record_reference(host, slice.reference),
-            EntryContent::Staged(reference) => {
-                let codeword = reference.codeword;
-                let staged = StagedCodeword { reference, hosts: BTreeSet::new(), durable_count: 0 };
-                durable.staged_codewords.entry(codeword).or_insert(staged).hosts.insert(host);
-                durable.count_staged_fragments(codeword);
-            }
+            Content::Reference(slice) => durable.record_reference(host, slice.reference),
         }
     }
 
@@ -178,30 +134,30 @@ impl DiskObserver {
         let server = (host, durable.replacement_counts.get(&host).copied().unwrap_or(0));
         let entry = durable.fragments.entry((key.codeword, key.index, key.stamp));
         entry.or_insert_with(|| (extract_cell_bytes(key.index, &data), BTreeSet::new())).1.insert(server);
-        durable.count_staged_fragments(key.codeword);
     }
 
     /// Returns whether `cell` has been durable on two servers, or in k + m fragments of a codeword whose
     /// reference has been durable on m + 1. `get_parity_count` returns m, which a reference with a surplus exceeds.
     pub fn is_durable(&self, cell: Cell, mut get_parity_count: impl FnMut(&Reference) -> usize) -> bool {
         let durable = self.durable.lock();
-        let has_enough_copies = |(reference, copy_count, durable_count): (&Arc<Reference>, usize, usize)| {
+        let has_enough_copies = |(reference, durable_count): &(Arc<Reference>, usize)| {
             let data_count = usize::from(reference.data_count);
-            let survives_losses = |count: usize| copy_count > count && durable_count >= data_count + count;
+            let survives_losses = |count: usize| {
+                durable.references[reference].len() > count && *durable_count >= data_count + count
+            };
             survives_losses(reference.fragments.len() - data_count)
                 || survives_losses(get_parity_count(reference))
         };
         durable.inline_cells.get(&cell).is_some_and(|hosts| hosts.len() >= MIN_INLINE_COPY_COUNT)
-            || durable.list_references(cell).any(has_enough_copies)
+            || durable
+                .coded_cells
+                .get(&cell)
+                .is_some_and(|references| references.iter().any(has_enough_copies))
     }
 
     /// Returns the first reference that has protected `cell`.
     pub fn find_reference(&self, cell: Cell) -> Option<Arc<Reference>> {
-        self.durable.lock().list_references(cell).next().map(|(reference, ..)| reference.clone())
-    }
-
-    pub fn is_staged(&self, cell: Cell) -> bool {
-        self.durable.lock().staged_cells.contains_key(&cell)
+        self.durable.lock().coded_cells.get(&cell)?.first().map(|(reference, _)| reference.clone())
     }
 
     /// Returns the next server that fences, activates or copies, where a fault is most likely to find a bug.

@@ -564,7 +564,6 @@ impl Workload {
             if let Some(reference) = observer.find_reference(cells.start) {
                 let parity_count = reference.fragments.len() - usize::from(reference.data_count);
                 recorder.count_event("coded write", format_args!("{}+{parity_count}", reference.data_count));
-                recorder.count_event("coded write, staged:", observer.is_staged(cells.start));
             }
         }
         result.transpose().map(drop)

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use stripefs_engine::{MappedRange, ReplicaInfo, Store, StoreError};
 use stripefs_layout::{FileId, MAX_FILE_SIZE, ObjectId, ReplicaId, Sequence, ShardId};
 use stripefs_protocol::coding::{Content, FragmentKey, SHARED_OWNER};
-use stripefs_protocol::history::Extent;
+use stripefs_protocol::history::{Entry, Extent};
 use stripefs_protocol::inventory::{CodedExtent, ExtentVersion, FragmentDigest, IndexContent, IndexPage};
 use stripefs_protocol::storage::StoredReplica;
 use stripefs_replication::ReplicaState;
@@ -53,9 +53,7 @@ impl IndexReader {
         state: &ReplicaState,
     ) -> Result<Option<Self>, StoreError> {
         let mut tail_extents = Vec::new();
-        for Extent { sequence, is_fill, range, data } in
-            state.list_decided_entries().filter_map(|entry| entry.get_extent())
-        {
+        for Extent { sequence, is_fill, range, data } in state.tail.iter().filter_map(Entry::get_extent) {
             let is_tombstone = data.is_none();
             let reference = if let Some(Content::Reference(slice)) = data { Some(slice) } else { None };
             if is_fill && reference.is_some() {

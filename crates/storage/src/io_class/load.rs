@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stripefs_layout::BootTime;
 use stripefs_protocol::coding::Content;
-use stripefs_protocol::history::{Data, Mutation};
+use stripefs_protocol::history::Data;
 
 use stripefs_protocol::storage::{LoadCounters, MeasureLoad, StorageError};
 use stripefs_replication::Record;
@@ -28,15 +28,12 @@ impl RecordLoad {
     pub fn new(record: &Record, now: BootTime) -> Self {
         match record {
             Record::Append(entry) => {
-                let (size, slice) = match (&entry.mutation, entry.mutation.get_data()) {
-                    (Mutation::StageWrite(write), _) => {
-                        (Some(write.slice.get_encoded_size()), Some(&write.slice))
-                    }
-                    (_, Some(Content::Reference(slice))) => (Some(slice.get_encoded_size()), Some(slice)),
-                    (_, data) => (data.map(Content::get_encoded_size), None),
-                };
+                let size = entry.mutation.get_data().map(Content::get_encoded_size);
                 let is_write = size.is_some() && entry.write_id.is_some();
-                let coded_size = slice.filter(|_| is_write).map_or(0, Data::get_length);
+                let coded_size = match entry.mutation.get_data() {
+                    Some(Content::Reference(slice)) if is_write => slice.get_length(),
+                    _ => 0,
+                };
                 Self { size: size.unwrap_or(0), coded_size, write_start: is_write.then_some(now) }
             }
             Record::Import { extents, .. } => {

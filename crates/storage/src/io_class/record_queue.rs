@@ -30,9 +30,7 @@ impl QueuedRecord {
             Record::Append(entry) if matches!(entry.mutation, Mutation::Fill { .. }) => {
                 Some(Flow::new(Class::Restore, replica.0))
             }
-            Record::Append(entry)
-                if self.size > 0 || matches!(entry.mutation, Mutation::DecideWrite { .. }) =>
-            {
+            Record::Append(entry) if self.size > 0 => {
                 Some(Flow::for_client(entry.write_id.map_or(0, |id| id.client.0), replica.0))
             }
             _ => None,

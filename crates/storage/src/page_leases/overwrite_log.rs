@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use stripefs_layout::{BootTime, ClientId, intersect_ranges};
-use stripefs_protocol::coding::CodewordId;
 use stripefs_protocol::page_lease::{ListOverwrites, Overwrite};
 
 const MAX_ENTRY_COUNT: usize = 1024;
@@ -18,7 +17,6 @@ struct Entry {
     range: Range<u64>,
     time: BootTime,
     has_unacknowledged_recall: bool,
-    staged_codeword: Option<CodewordId>,
 }
 
 #[derive(Default)]
@@ -33,27 +31,15 @@ impl OverwriteLog {
         client: ClientId,
         range: Range<u64>,
         has_unacknowledged_recall: bool,
-        staged_codeword: Option<CodewordId>,
         now: BootTime,
     ) {
         if self.entries.len() == MAX_ENTRY_COUNT {
             self.entries.pop_front();
         }
-        self.entries.push_back(Entry {
-            client,
-            range,
-            time: now,
-            has_unacknowledged_recall,
-            staged_codeword,
-        });
+        self.entries.push_back(Entry { client, range, time: now, has_unacknowledged_recall });
         if has_unacknowledged_recall {
             self.retention_end = now + RETENTION_DURATION;
         }
-    }
-
-    /// Follows the abort of a staged write, which has overwritten nothing.
-    pub fn remove_staged_overwrite(&mut self, codeword: CodewordId) {
-        self.entries.retain(|entry| entry.staged_codeword != Some(codeword));
     }
 
     pub fn can_unload(&self, now: BootTime) -> bool {

@@ -11,7 +11,7 @@ use stripefs_engine::{Store, StoreError};
 use stripefs_flow::Flow;
 use stripefs_layout::{MIB, ReplicaId, ShardId};
 use stripefs_protocol::coding::{CodingGroup, Reference, ReferenceSlice, ShardRoute};
-use stripefs_protocol::history::Data;
+use stripefs_protocol::history::{Data, Entry};
 use stripefs_protocol::storage::{CopyPriority, StorageError};
 use stripefs_protocol::verification::{
     CodewordCheck, CodewordDefect, ListReplicaSlices, RestoreFragment, SharedSlice, SharedSlicePage,
@@ -111,10 +111,10 @@ fn list_live_defects(
     if codewords.is_empty() {
         return Ok(Vec::new());
     }
-    let (state, mut defects) = (store.load_replica(replica)?, Vec::new());
-    let overwrites: Vec<_> = state
-        .list_decided_entries()
-        .filter_map(|entry| entry.get_extent())
+    let (tail, mut defects) = (store.load_replica(replica)?.tail, Vec::new());
+    let overwrites: Vec<_> = tail
+        .iter()
+        .filter_map(Entry::get_extent)
         .filter(|extent| !extent.is_fill)
         .map(|extent| extent.range)
         .collect();
@@ -260,7 +260,7 @@ mod tests {
     use stripefs_engine::{Change, MemoryStore};
     use stripefs_layout::{Epoch, Sequence, Version};
     use stripefs_protocol::coding::Content;
-    use stripefs_protocol::history::{Entry, Mutation};
+    use stripefs_protocol::history::Mutation;
     use stripefs_replication::Record;
 
     use super::*;

@@ -7,7 +7,6 @@ mod placement;
 mod reads;
 mod repack;
 mod shard_sync;
-mod staging;
 mod surplus;
 mod verification;
 mod width;

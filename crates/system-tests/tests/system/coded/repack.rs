@@ -51,9 +51,7 @@ impl CodedFile {
 
     async fn kill_client_before_its_references(&self) {
         let file = self
-            .open_with_fatal_request(|operation| {
-                matches!(operation, Operation::WriteReference { .. } | Operation::StageWrite(_))
-            })
+            .open_with_fatal_request(|operation| matches!(operation, Operation::WriteReference { .. }))
             .await;
         assert!(
             timeout(Duration::from_secs(1), file.write_at(0, create_pattern(0, 8 * UNIT))).await.is_err()

@@ -285,10 +285,8 @@ async fn parity_that_a_client_has_miscomputed_is_found_and_rewritten() {
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         let mut write = captured.lock().take().unwrap();
         test.link.clear_interceptor();
-        let slice = match &mut write.operation {
-            Operation::WriteReference { slice, .. } => slice,
-            Operation::StageWrite(write) => &mut write.slice,
-            _ => panic!("expected a reference"),
+        let Operation::WriteReference { slice, .. } = &mut write.operation else {
+            panic!("expected a reference")
         };
         Arc::make_mut(&mut slice.reference).fragments[4].checksum =
             create_wrong_fragment(FRAGMENT_LENGTH).checksum;

@@ -16,13 +16,7 @@ fn is_put(request: &StorageRequest) -> bool {
 }
 
 fn is_reference(request: &StorageRequest) -> bool {
-    matches!(
-        request,
-        StorageRequest::Mutate(Mutate {
-            operation: Operation::WriteReference { .. } | Operation::StageWrite(_),
-            ..
-        })
-    )
+    matches!(request, StorageRequest::Mutate(Mutate { operation: Operation::WriteReference { .. }, .. }))
 }
 
 fn inject_faults(
@@ -117,7 +111,7 @@ async fn writes_stay_coded_beside_a_stopped_server_or_a_stalled_disk() {
         let (take_inline_count, start_time) = (count_requests(&test.link, is_inline), Instant::now());
         test.file.write_at(0, data.clone()).await.unwrap();
         assert!(start_time.elapsed() < Duration::from_secs(5));
-        assert_eq!(take_inline_count(), 0, "server {index}, is_stalled={is_stalled}");
+        assert_eq!(take_inline_count(), 0);
         test.assert_content(&data).await;
     }
 }

@@ -15,8 +15,6 @@ async fn the_shards_of_a_server_that_stays_down_are_rebuilt_on_many_others() {
         let path = format!("/{}", files.len());
         files.push(setup.create_named_file(&path, Coding::Automatic, Placement::default()).await);
     }
-    // A read commits the last staged write, which the next primary would otherwise encode again.
-    files[files.len() - 1].assert_content().await;
     let list_bytes = || Vec::from_iter((1..12).map(|index| setup.count_shard_bytes([index])));
     let initial_bytes = list_bytes();
     drop(setup.disconnect_server(0));
