@@ -214,26 +214,6 @@ impl ShardClient {
         None
     }
 
-    /// Encodes `data`, and returns the slice that [`Self::store_data_until_fenced`] returns for that codeword unless a shard
-    /// fails or is hedged. Returns `None` if the write must wait for frees, or stay inline.
-    pub fn plan_codeword(
-        &self,
-        access: ShardAccess,
-        stamp: Generation,
-        data: (&Bytes, &FragmentChecksums),
-    ) -> Option<(Codeword, ReferenceSlice)> {
-        if self.loads.lock().awaits_frees(access.groups, self.runtime.get_boot_time()) {
-            return None;
-        }
-        let codeword = self.encode_data(access, data, &[])?;
-        let payloads = codeword.fragments.iter().chain(&codeword.surplus);
-        let create_placement =
-            |(data, &shard): (&Payload, _)| FragmentPlacement { shard, stamp, checksum: data.checksum };
-        let slice =
-            codeword.create_slice(payloads.zip(&codeword.planned_shards).map(create_placement).collect());
-        Some((codeword, slice))
-    }
-
     /// Returns whether it has waited. A narrower code or whole copies would take more space for good, and so fill the
     /// pool further.
     async fn wait_for_frees(&self, groups: &[CodingGroup], deadline: BootTime) -> bool {
