@@ -45,6 +45,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Aged pools, and drains of full disks](aged-pools.md)
 - [Coded writes](coded-writes.md)
 - [Speed of coded writes and reads](coded-path.md)
+- [One durable step for a coded write](staged-writes.md)
 - [CPU time and latency of the default write path](data-path.md)
 - [MPI-IO as programs use it](mpi-io.md)
 - [When a file gets groups, and how coded data fills a pool](coding-groups.md)
