@@ -17,6 +17,8 @@ use crate::{ShardAccess, ShardClient, compute_hedge_delay};
 
 /// The weight of the history in the means. Stragglers are rare, so it is long.
 const HISTORY_WEIGHT: u32 = 63;
+/// A surplus must save this multiple of its share of the bytes. On one link, each fragment follows the previous one by its share.
+const MIN_GAIN_FACTOR: u32 = 2;
 /// That of [`ReplyTiming`]. A shorter wait may have been rounded to zero.
 const TIMING_RESOLUTION: Duration = Duration::from_millis(1);
 
@@ -31,7 +33,7 @@ pub(crate) struct SurplusPolicy {
 }
 
 impl SurplusPolicy {
-    /// A saturated link, disk or CPU delays most fragments, in this process or in their servers. Then a shorter wait for
+    /// A saturated link, disk or CPU delays most fragments, in this process, the network or their servers. Then a shorter wait for
     /// the last one would only lengthen those queues.
     pub fn is_beneficial(&self) -> bool {
         self.is_permitted && self.straggler_delay > self.load_delay
@@ -47,7 +49,9 @@ impl SurplusPolicy {
         let wait = majority.iter().map(|(_, wait)| *wait).sum::<Duration>() / majority.len() as u32;
         // A hedge would end a longer delay, and one stall must not decide for hundreds of codewords.
         let straggler_delay = (last - previous).min(compute_hedge_delay(typical));
-        let load_delay = (wait + TIMING_RESOLUTION).max((previous + straggler_delay) / count as u32);
+        // The network's queues are in no `ReplyTiming`, but they delay even the first fragment.
+        let queue_delay = (wait + TIMING_RESOLUTION).max(majority[0].0);
+        let load_delay = queue_delay.max((previous + straggler_delay) * MIN_GAIN_FACTOR / count as u32);
         for (mean, sample) in
             [(&mut self.straggler_delay, straggler_delay), (&mut self.load_delay, load_delay)]
         {
@@ -157,5 +161,9 @@ mod tests {
         assert!(!record_codewords(&mut policy, 64, &saturated));
         assert!(!record_codewords(&mut policy, 1, &stalled));
         assert!(!record_codewords(&mut policy, 1000, &distant));
+        let shared_link = [(60, 1), (62, 1), (64, 1), (66, 1), (120, 1)];
+        assert!(!record_codewords(&mut policy, 1000, &shared_link));
+        let own_link = [(10, 1), (20, 1), (30, 1), (40, 1), (52, 1)];
+        assert!(!record_codewords(&mut policy, 1000, &own_link));
     }
 }
