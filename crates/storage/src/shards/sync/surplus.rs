@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use stripefs_protocol::coding::{FragmentKey, ShardRoute, SyncShard};
 use stripefs_protocol::defect::CodingDefect;
+use stripefs_protocol::storage::CopyPriority;
 
 use super::find_shard_route;
 use super::scan::MissingFragment;
@@ -28,36 +29,38 @@ pub(super) async fn select_unneeded_keys(
     if unneeded.is_empty() || CodingDefect::DeleteNeededSurplus.is_injected() {
         return unneeded;
     }
-    let (absent, _) = find_absent_keys(node, own_route, unneeded.clone()).await;
+    let (mut freed, absence) = find_absent_keys(node, own_route, unneeded.clone()).await;
+    // A source that is silent, or a disk that needs a repair, may have had them.
+    if absence == Absence::Unknown || call.priority == CopyPriority::Repair {
+        freed.clear();
+    }
     let mut lookups = Vec::new();
     for route in call.group.shards.iter().filter(|route| route.shard != own_route.shard) {
-        lookups.push(select_needed_keys(node, route, &fragments, &absent));
+        lookups.push(select_needed_keys(node, route, &fragments, &freed));
     }
     join_all(lookups).await.iter().flatten().for_each(|key| _ = unneeded.remove(key));
     unneeded
 }
 
-/// Returns the keys of the `surplus` fragments that stand in for a regular one on the shard of `route`.
+/// Returns the keys of the `surplus` fragments whose regular one on the shard of `route` is not found, also if that shard is silent.
 ///
-/// One that exists stays unless that fragment is found. The `absent` ones were nearly all freed, so they are decoded only for a
-/// fragment that is certainly missing, and that no sync or repair of its own shard is about to restore.
+/// A `freed` one is not decoded again for a fragment below the fence, which that shard's own sync covers. Otherwise each sweep
+/// beside a server that is down would restore all of them.
 async fn select_needed_keys(
     node: &Node,
     route: &ShardRoute,
     surplus: &[&MissingFragment],
-    absent: &BTreeSet<FragmentKey>,
+    freed: &BTreeSet<FragmentKey>,
 ) -> Vec<FragmentKey> {
     let mut surplus_keys = BTreeMap::new();
     for fragment in surplus {
         if let Some(key) = fragment.reference.find_key(fragment.key.object, route.shard)
-            && (!absent.contains(&fragment.key) || (key.stamp >= route.fence && !route.is_lost))
+            && (!freed.contains(&fragment.key) || key.stamp >= route.fence)
         {
             surplus_keys.insert(key, fragment.key);
         }
     }
     let keys = surplus_keys.keys().copied().collect();
-    let (missing, absence) =
-        if route.is_avoided { (keys, Absence::Unknown) } else { find_absent_keys(node, route, keys).await };
-    let needed = missing.iter().map(|key| surplus_keys[key]);
-    needed.filter(|key| absence == Absence::Confirmed || !absent.contains(key)).collect()
+    let missing = if route.is_avoided { keys } else { find_absent_keys(node, route, keys).await.0 };
+    missing.iter().map(|key| surplus_keys[key]).collect()
 }

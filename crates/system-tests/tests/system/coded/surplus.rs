@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stripefs_client::*;
-use stripefs_engine::Store;
+use stripefs_engine::{Change, ShardChange, Store};
 use stripefs_layout::ServerId;
 use stripefs_protocol::coding::{PutFragment, ReferenceSlice, ShardRoute};
 use stripefs_protocol::defect::{CodingDefect, INJECTED_DEFECT};
@@ -164,5 +164,33 @@ async fn a_freed_surplus_does_not_return_and_a_sweep_deletes_one_whose_free_was_
         sleep_seconds(300).await;
         assert_eq!(test.count_stored_bytes(), CODEWORD_BYTES);
         test.assert_content(&data).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sync_that_cannot_ask_for_the_late_fragment_restores_the_surplus() {
+    for is_source_silent in [false, true] {
+        let test = CodedFile::start_with_stragglers().await;
+        let (_, slice) = test.write_with_missing_fragment().await;
+        let (_, object, _) = test.list_references().await.remove(0);
+        let (key, placement) = slice.reference.list_fragments(object).nth(SURPLUS_INDEX).unwrap();
+        let route = test.get_shard(placement.shard).await;
+        if !is_source_silent {
+            let change = Change::Shard(ShardChange::Delete(vec![key]));
+            test.get_disk(&route).submit_change(route.location.replica, change, Box::new(Result::unwrap));
+            test.get_disk(&route).flush_changes(usize::MAX);
+        }
+        for link in &test.cluster.server_links {
+            link.set_interceptor(move |request| match request {
+                Request::Storage(StorageRequest::LocateFragments(call))
+                    if is_source_silent || call.keys.iter().any(|key| key.index == 0) =>
+                {
+                    Fault::Refuse
+                }
+                _ => Fault::None,
+            });
+        }
+        test.drain_shard(&route).await;
+        assert_eq!(test.list_stored_indexes().await, [1, 2, 3, 4, SURPLUS_INDEX], "{is_source_silent}");
     }
 }
