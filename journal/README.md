@@ -50,6 +50,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [MPI-IO as programs use it](mpi-io.md)
 - [When a file gets groups, and how coded data fills a pool](coding-groups.md)
 - [How many objects and shards a file gets](layout-width.md)
+- [Not waiting for the slowest shard](surplus-fragments.md)
 - [Small records](small-records.md)
 - [Scheduling a hard disk's reads](disk-scheduler.md)
 - [Small records on hard disks](hard-disk-reads.md)

@@ -74,6 +74,37 @@ many were flushes of references, which overwrite the zeros after an append anywa
 With 3 GiB, zeros on all disks gave 380, zeros on none 474, and the old rule 374. Now a flush counts by the share of such flushes that would append, and zeros cost 2.2 times their transfer
 instead of 1.5. That factor is an estimate from two points: zeros gain 13% at about 1.8 MiB for each append, and lose 20% at about 5 MiB.
 
+## One small call
+
+512 x 47,008 B, 2 GiB, with the drain, from timers in a build that was not kept. The rate was 168 to 177, and the median call 86 to 92 ms.
+
+| Part of a call | Mean (ms) | Median |
+|---|--:|--:|
+| The wait for its batch | 25 to 27 | |
+| The fragments, on the slowest of five disks | 57 to 59 | 33 to 34 |
+| The reference, on the slower of two | 45 to 48 | 24 to 26 |
+
+The medians are the running flush and the call's own, twice. The means add the zeros, and two phases at about half the rate: the first 1.5 s, before any zeros, and the drain.
+
+| Option, three runs each | MiB/s | Wait for the batch (ms) |
+|---|--:|--:|
+| None | 170, 177, 168 | 26 |
+| A batch leaves at 1 MiB | 167, 167, 164 | 10 |
+| Zeros cost 1.5 times their transfer instead of 2.2 | 175, 180, 175 | 25 |
+| A disk keeps its zeros through up to six heavy periods | 176, 176, 159 | 26 |
+| Both rules for zeros | 179, 172, 161 | 25 |
+| ... and batches of 1 MiB; of 512 KiB | 182, 175, 165; 177, 179, 169 | 9; 5 |
+| The reference follows in the background, which is unsafe | 182, 174, 175 | 28 |
+| ... with batches of 1 MiB, and zeros that cost 1.0 and are kept | 205, 209, 191 | 10 |
+
+The third run of each had a busy host. None was kept: the safe ones are within the 5% by which equal runs differ.
+
+- **The batcher's rule is not the cause.** Its wait is a fifth of the call, but the time that a shorter one saves goes to longer flushes. The wait also lets the slowest ranks go first. Without it, traces on a loaded machine
+  ran 10 to 20% faster in the middle, and lost that in a tail of 2 s.
+- **One durable step gains little, because the fragments then take 70 ms instead of 34.** In a trace on a loaded machine, larger flushes made one disk drop its zeros. Its appends then collected still
+  larger flushes, so it did not return to them, and most batches waited for it.
+- **350 is out of reach on a first fill.** Zeros and data then take 61% of the disks' time, so a call could last at most 3.2 flushes without any seek, drain or CPU time. Even the unsafe row is 40% short of it.
+
 ## Wrong guesses
 
 - The earlier gain of batches of 1 MiB, 206 against 191, was from a loaded machine. It does not exist on an idle one.
@@ -85,7 +116,7 @@ instead of 1.5. That factor is an estimate from two points: zeros gain 13% at ab
 | Case | Obstacle | Measurement |
 |---|---|---|
 | 47,008 B, first fill | A file system makes new blocks durable with a journal commit, or with zeros written before. A raw device would need neither. | The second fill, which behaves like one, gives 269 against 194. |
-| 47,008 B, any fill | Only 23 MiB are in flight, and they pass two durable steps in sequence. 400 needs a call of 57 ms, of which the transfer takes 20. So the reference must become durable beside its fragments, or on flash. | Flushes take 55% of a second fill. Flash gives 691. |
+| 47,008 B, any fill | Only 23 MiB are in flight, and they pass two durable steps in sequence. 400 needs a call of 57 ms, of which the transfer takes 20. A reference [beside its fragments](#one-small-call) is not enough; one on flash is. | Flushes take 55% of a second fill. Flash gives 691. |
 | 1 MiB | Each append costs 32 ms, and 512 MiB in flight give it 20 MiB on average. Labels cost about 5%, and the start and the end about as much each. | Seeks and flushes take 25%. A second fill gives 767. |
 | 1 MiB with flash | Destages append too, and on XFS most segments that pass the page cache start after a gap. | Seeks and flushes take 18%. |
 | 8 x 16 MiB | An unaligned buffer has 4,097 pages, and the FUSE library negotiates at most 4,096. So the last 16 bytes are a third durable step. | The median call is 235 ms, for 84 ms of transfer. A second fill gives 614. |
