@@ -14,7 +14,7 @@ meet a pause with a Pareto distribution. Neither has queues or the existing hedg
 |---|--:|--:|---|
 | None | 45 | 48 | |
 | A copy of one fragment on the spare, at once | 44 | 45 | It is seldom a copy of the late one. |
-| A hedge as soon as only one fragment is missing | 38 | 28 | It starts a round trip late, and changes the reference, which a staged write has already sent. |
+| A hedge as soon as only one fragment is missing | 38 | 28 | It starts a round trip late, and changes the reference, so it would not combine with [staged writes](staged-writes.md). |
 | The same for the last two, with two spares | 35 | 24 | |
 | **One more parity fragment, at once** | 32 | 23 | Kept |
 | Two; three | 27; 23 | 18; 16 | Not built. Each costs another tenth of the bytes and a failure domain, and the reference's 20 to 22 ms would hide most of the gain. |
@@ -34,7 +34,7 @@ A replay of the recorded timings gave 0% instead of 61 and 30% for two such runs
 
 ## Measured
 
-MiB/s of three alternating runs of one build, before staged writes, on 32 idle vCPUs without LTO. Every byte was verified. The kernel lacked `netem`, so `bench/stragglers.py` pauses the servers instead.
+MiB/s of three alternating runs of one build, on 32 idle vCPUs without LTO. Every byte was verified. The kernel lacked `netem`, so `bench/stragglers.py` pauses the servers instead.
 
 | Writes of 1 MiB | Without | With | Codewords with a surplus |
 |---|--:|--:|--:|

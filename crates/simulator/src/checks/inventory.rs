@@ -54,16 +54,6 @@ impl Cluster {
         rows.expect("a state in memory is readable").into_iter().collect()
     }
 
-    /// Returns the parity count of the group of `reference`. If that has been dropped, the reference may have a surplus.
-    pub fn get_parity_count(&self, reference: &Reference) -> usize {
-        let records = self.list_file_records();
-        let mut shards = records.values().flat_map(FileRecord::list_shards);
-        match shards.find(|(_, shard)| shard.id == reference.fragments[0].shard) {
-            Some((group, _)) => group.geometry.parity_count.into(),
-            None => (reference.fragments.len() - usize::from(reference.data_count) - 1).max(1),
-        }
-    }
-
     pub fn list_coded_files(&self) -> Vec<CodedFile> {
         let (disks, mut records) = (self.list_disks(), self.list_file_records());
         records.retain(|_, record| !record.striping.groups.is_empty());

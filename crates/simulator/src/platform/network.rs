@@ -358,6 +358,11 @@ impl Transport for Endpoint {
         {
             self.network.observer.record_sent_fragment(call.key, &call.data.data);
         }
+        if matches!((caller, server), (Host::Metadata(_), Host::Storage(_)))
+            && let Ok(StorageRequest::SyncShard(call)) = request.clone().decode()
+        {
+            self.network.observer.record_group(&call.group);
+        }
         let (events, receiver) = mpsc::unbounded_channel();
         let path = ReturnPath { network: self.network.clone(), route: (server, caller, lane), events };
         let connections = self.connections.clone();

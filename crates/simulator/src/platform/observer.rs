@@ -7,8 +7,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_engine::{Change, ShardChange};
-use stripefs_layout::Generation;
-use stripefs_protocol::coding::{CodewordId, Content, FragmentKey, Reference};
+use stripefs_layout::{Generation, ShardId};
+use stripefs_protocol::coding::{CodewordId, CodingGroup, Content, FragmentKey, Reference};
 use stripefs_replication::Record;
 use tokio::sync::oneshot;
 
@@ -66,6 +66,8 @@ struct DurableData {
     /// Each reference with the number of its fragments that were durable before it.
     coded_cells: FxHashMap<Cell, Vec<(Arc<Reference>, usize)>>,
     references: FxHashMap<Arc<Reference>, BTreeSet<Host>>,
+    /// Of each shard's group, which a reference with a surplus exceeds.
+    parity_counts: FxHashMap<ShardId, usize>,
     /// Each with the result of [`extract_cell_bytes`].
     fragments: FxHashMap<FragmentId, (Vec<u8>, BTreeSet<Server>)>,
     /// A replacement is another server, in its own failure domain. This count distinguishes it in `fragments`.
@@ -122,6 +124,11 @@ impl DiskObserver {
         *self.durable.lock().replacement_counts.entry(host).or_default() += 1;
     }
 
+    pub fn record_group(&self, group: &CodingGroup) {
+        let counts = group.shards.iter().map(|route| (route.shard, group.geometry.parity_count.into()));
+        self.durable.lock().parity_counts.extend(counts);
+    }
+
     /// The cells of a late fragment can be protected before any disk has it.
     pub fn record_sent_fragment(&self, key: FragmentKey, data: &[u8]) {
         let mut durable = self.durable.lock();
@@ -137,16 +144,14 @@ impl DiskObserver {
     }
 
     /// Returns whether `cell` has been durable on two servers, or in k + m fragments of a codeword whose
-    /// reference has been durable on m + 1. `get_parity_count` returns m, which a reference with a surplus exceeds.
-    pub fn is_durable(&self, cell: Cell, mut get_parity_count: impl FnMut(&Reference) -> usize) -> bool {
+    /// reference has been durable on m + 1.
+    pub fn is_durable(&self, cell: Cell) -> bool {
         let durable = self.durable.lock();
         let has_enough_copies = |(reference, durable_count): &(Arc<Reference>, usize)| {
             let data_count = usize::from(reference.data_count);
-            let survives_losses = |count: usize| {
-                durable.references[reference].len() > count && *durable_count >= data_count + count
-            };
-            survives_losses(reference.fragments.len() - data_count)
-                || survives_losses(get_parity_count(reference))
+            let parity_count = durable.parity_counts.get(&reference.fragments[0].shard).copied();
+            let parity_count = parity_count.unwrap_or(reference.fragments.len() - data_count);
+            durable.references[reference].len() > parity_count && *durable_count >= data_count + parity_count
         };
         durable.inline_cells.get(&cell).is_some_and(|hosts| hosts.len() >= MIN_INLINE_COPY_COUNT)
             || durable
@@ -178,7 +183,7 @@ impl DiskObserver {
 
 #[cfg(test)]
 mod tests {
-    use stripefs_layout::{ObjectId, ShardId};
+    use stripefs_layout::ObjectId;
     use stripefs_protocol::coding::FragmentPlacement;
 
     use super::*;

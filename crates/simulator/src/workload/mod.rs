@@ -7,7 +7,6 @@ pub(crate) mod namespace;
 pub(crate) mod purge;
 pub(crate) mod trash;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -16,7 +15,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stripefs_client::{AccessMode, Client, Error, File, FileError, FileId, User, WaitPolicy};
 use stripefs_layout::{ComponentStriping, StripeCount, Striping};
-use stripefs_protocol::coding::Reference;
 use stripefs_protocol::storage::StorageError;
 use stripefs_protocol::timing::{MAX_CLOCK_RATE_ERROR, UNREACHABLE_TIMEOUT, WRITE_ATTEMPT_LIFETIME};
 
@@ -552,13 +550,7 @@ impl Workload {
             && event.has_succeeded
         {
             let (observer, recorder) = (&self.cluster.observer, &self.cluster.recorder);
-            let mut parity_counts = BTreeMap::new();
-            let mut get_parity_count = |reference: &Reference| {
-                *parity_counts
-                    .entry(reference.codeword)
-                    .or_insert_with(|| self.cluster.get_parity_count(reference))
-            };
-            if !cells.clone().all(|cell| observer.is_durable(cell, &mut get_parity_count)) {
+            if !cells.clone().all(|cell| observer.is_durable(cell)) {
                 recorder.report_violation(Violation::NotDurable(format!("file {}: {event:?}", file.id)));
             }
             if let Some(reference) = observer.find_reference(cells.start) {
