@@ -26,6 +26,8 @@ pub struct ObjectFailures {
     pub needs_other_pool: bool,
     /// Somebody cannot reach the primary, although its server is alive.
     pub needs_other_primary: bool,
+    /// The primary stays although its server is slow, because its clients have just followed it there.
+    pub keeps_slow_primary: bool,
     pub needs_epoch: bool,
     /// A client has failed to reach the primary.
     pub has_waiting_client: bool,
@@ -200,9 +202,10 @@ impl FailoverPlanner<'_> {
 
     fn is_usable(&self, draft: &Draft, replica: &Replica) -> bool {
         let (cluster, failures) = (self.cluster, draft.failures);
+        let may_be_slow = draft.includes_slow_targets
+            || (failures.keeps_slow_primary && replica.id == draft.object.get_primary().id);
         !replica.is_abandoned()
-            && (cluster.is_available(replica.target)
-                || (draft.includes_slow_targets && cluster.is_working(replica.target)))
+            && (cluster.is_available(replica.target) || (may_be_slow && cluster.is_working(replica.target)))
             && !failures.unreachable.contains(&replica.id)
             && !failures.missing.contains(&replica.id)
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stripefs_controller_state::command::object::ObjectChange;
+use stripefs_controller_state::command::object::{MemberChoice, ObjectChange};
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica};
 use stripefs_layout::{BootTime, Epoch, ReplicaId, ServerId, TargetId};
 use stripefs_planning::cluster::{ClusterMap, TICK_INTERVAL};
@@ -72,7 +72,7 @@ pub struct FailureReports {
     has_waiting_client: bool,
     /// Counts the epochs since the last activation.
     backoff: Backoff,
-    role_swaps: RemedyBackoff,
+    remedies: RemedyBackoff,
     /// The server that the last role swap took the primary from.
     demoted_server: Option<ServerId>,
 }
@@ -119,7 +119,7 @@ impl Reconciler {
         let heartbeat_count = cluster.get_server(replica.target).heartbeat_count;
         let tracker = self.get_tracker(object);
         if kind == FailureKind::PrimaryUnreachable {
-            tracker.reports.role_swaps.record_symptom(time);
+            tracker.reports.remedies.record_report(time);
         }
         let entries = &mut tracker.reports.entries;
         match entries.iter_mut().find(|entry| entry.replica == id && entry.kind == kind) {
@@ -316,12 +316,12 @@ impl Reconciler {
                 }
                 tracing::debug!(file = %step.file, object = %object.id, ?failures, ?plan, "reconfiguring");
                 reports.backoff.record_failure(step.now);
-                if failures.needs_other_primary {
-                    let server = Some(cluster.get_server_id(object.get_primary().target));
-                    if std::mem::replace(&mut reports.demoted_server, server) == server {
-                        reports.role_swaps = RemedyBackoff::default();
-                    }
-                    reports.role_swaps.record_remedy(step.now);
+                let primary = object.get_primary();
+                let leaves_slow_server = cluster.is_on_slow_server(primary.target)
+                    && !plan.members.contains(&MemberChoice::Existing(primary.id));
+                if failures.needs_other_primary || leaves_slow_server {
+                    reports.remedies.record_remedy(step.now);
+                    reports.demoted_server = Some(cluster.get_server_id(primary.target));
                 }
                 tracker.is_reconfiguring = true;
                 let change = match failures.ended_epochs.is_empty() {
@@ -387,13 +387,16 @@ fn collect_failures(
     // The timer also keeps the reconciler, and with it the rate limit, alive.
     let primary = object.get_primary();
     // Only a migration returns the primary to the server that it just left, so that is no oscillation.
-    let may_swap_roles = step.is_due(reports.role_swaps.get_next_time())
-        || reports.demoted_server == Some(cluster.get_server_id(primary.target));
+    let is_demoted = reports.demoted_server == Some(cluster.get_server_id(primary.target));
+    let may_swap_roles = step.is_due(reports.remedies.get_next_swap_time()) || is_demoted;
     failures.needs_other_primary = may_swap_roles
         && avoided_server.is_some_and(|avoided| {
             avoided.applies_to(cluster, primary.target, now)
                 && cluster.get_server(primary.target).heartbeat_count > avoided.heartbeat_count
         });
+    failures.keeps_slow_primary = cluster.is_on_slow_server(primary.target)
+        && !is_demoted
+        && !step.is_due(reports.remedies.schedule_slow_replacement(now));
     reports.entries.retain(|entry| now - entry.time < REPORT_LIFETIME);
     reports.has_waiting_client &= !reports.entries.is_empty();
     failures.has_waiting_client = reports.has_waiting_client;

@@ -1,6 +1,6 @@
-//! Spaces out the role swaps of an object that do not help.
+//! Spaces out the moves of an object that do not help.
 //!
-//! If the object's own load makes its servers seem unreachable, that load follows each swap, and grows by the
+//! If the object's own load makes its servers seem unreachable or slow, that load follows each move, and grows by the
 //! handshakes of its clients. So the interval grows with the rate of reports, which is about the number of those clients.
 //! A few clients with bad links keep the shortest one, since any swap may help them.
 
@@ -14,35 +14,47 @@ const MIN_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_INTERVAL: Duration = Duration::from_secs(60);
 /// Many times the cost of a handshake, so that a successor has time left to serve.
 const INTERVAL_PER_REPORTER: Duration = Duration::from_millis(20);
+/// Outlasts a first quarantine.
+const SLOW_SUCCESSOR_TOLERANCE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct RemedyBackoff {
+    /// Of the last role swap, or replacement of a slow server.
     remedy_time: Option<BootTime>,
-    /// The symptoms in each second between the last two remedies.
-    symptom_rate: u32,
-    /// Since the last remedy.
-    symptom_count: u32,
-    symptom_time: BootTime,
+    /// The reports about the primary since then, and the time of the last.
+    report_count: u32,
+    report_time: BootTime,
+    /// Until then, the primary stays although its server is slow.
+    tolerance_end: BootTime,
 }
 
 impl RemedyBackoff {
-    /// A symptom that returns after a pause has another cause, which must not wait for the back-off.
-    pub fn record_symptom(&mut self, time: BootTime) {
-        if time - std::mem::replace(&mut self.symptom_time, time) >= STALL_LIMIT {
-            (self.symptom_rate, self.symptom_count) = (0, 0);
+    /// A report after a pause has another cause, which must not wait for the back-off.
+    pub fn record_report(&mut self, time: BootTime) {
+        if time - std::mem::replace(&mut self.report_time, time) >= STALL_LIMIT {
+            self.report_count = 0;
         }
-        self.symptom_count = self.symptom_count.saturating_add(1);
+        self.report_count = self.report_count.saturating_add(1);
     }
 
     pub fn record_remedy(&mut self, time: BootTime) {
-        let symptom_count = f64::from(std::mem::take(&mut self.symptom_count));
-        let elapsed = self.remedy_time.replace(time).map(|previous| (time - previous).max(MIN_INTERVAL));
-        self.symptom_rate = elapsed.map_or(0, |elapsed| (symptom_count / elapsed.as_secs_f64()) as u32);
+        (self.remedy_time, self.report_count) = (Some(time), 0);
     }
 
-    pub fn get_next_time(&self) -> BootTime {
+    pub fn get_next_swap_time(&self) -> BootTime {
+        let Some(remedy_time) = self.remedy_time else { return BootTime::default() };
+        let report_duration = (self.report_time - remedy_time).max(MIN_INTERVAL);
         let interval =
-            INTERVAL_PER_REPORTER.saturating_mul(self.symptom_rate).clamp(MIN_INTERVAL, MAX_INTERVAL);
-        self.remedy_time.map_or(BootTime::default(), |time| time + interval)
+            INTERVAL_PER_REPORTER.saturating_mul(self.report_count).div_f64(report_duration.as_secs_f64());
+        remedy_time + interval.clamp(MIN_INTERVAL, MAX_INTERVAL)
+    }
+
+    /// Call while the primary's server is slow. Returns the time from which it is to be replaced.
+    pub fn schedule_slow_replacement(&mut self, now: BootTime) -> BootTime {
+        // A server that becomes slow just after a move probably has the object's own clients to blame.
+        if now >= self.tolerance_end && self.remedy_time.is_some_and(|time| now - time < STALL_LIMIT) {
+            self.tolerance_end = now + SLOW_SUCCESSOR_TOLERANCE;
+        }
+        self.tolerance_end
     }
 }

@@ -130,6 +130,11 @@ impl ClusterMap {
         servers.clone().filter(|server| server.leader_delay >= min_delay).count() * 2 > servers.count()
     }
 
+    /// Returns whether `target` is avoided for its server's link or CPU, which a popular file can also saturate.
+    pub fn is_on_slow_server(&self, target: TargetId) -> bool {
+        self.get_target(target).speed.find_slow_cause() == Some(SlowCause::Server)
+    }
+
     /// Returns whether `target`, which was slow and has not proved to be fast, must not yet join a write set of `members`.
     /// The writes that wait for them would start again, and once more after a relapse.
     pub(crate) fn must_postpone_return(&self, target: TargetId, members: &[TargetId]) -> bool {

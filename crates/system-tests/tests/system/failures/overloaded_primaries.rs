@@ -7,7 +7,7 @@ use std::time::Duration;
 use stripefs_client::*;
 use stripefs_protocol::metadata::{LayoutRequest, MetadataRequest};
 use stripefs_protocol::timing::STALL_LIMIT;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::fixture::*;
 
@@ -67,4 +67,29 @@ async fn a_client_whose_outage_ends_except_for_its_primary_waits_for_no_back_off
     *link.silent_address.lock() = Some(fetch_object(&client, &file).await.replicas[0].location.address);
     link.clear_interceptor();
     timeout(STALL_LIMIT, write).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_primary_that_the_handshakes_of_its_new_clients_slow_down_stays() {
+    const HANDSHAKE_DURATION: Duration = Duration::from_secs(3);
+    let cluster = Cluster::start_sized(60, Default::default(), |_, _| {}).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    let (mut primaries, end_time) = (Vec::new(), Instant::now() + OVERLOAD_DURATION);
+    while Instant::now() < end_time {
+        timeout(STALL_LIMIT, file.write_at(0, create_data(1, UNIT))).await.unwrap().unwrap();
+        let primary = fetch_object(&client, &file).await.replicas[0].server;
+        if primaries.last() != Some(&primary) {
+            let idle_time = Instant::now() + HANDSHAKE_DURATION;
+            cluster.server_links[primary.0 as usize].set_interceptor(move |_| {
+                match Instant::now() < idle_time {
+                    true => Fault::Delay(Duration::from_millis(200)),
+                    false => Fault::None,
+                }
+            });
+            primaries.push(primary);
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(primaries.len(), 2, "primaries = {primaries:?}");
 }
