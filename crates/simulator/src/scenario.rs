@@ -8,7 +8,8 @@ use futures::TryFutureExt;
 use futures::future::try_join_all;
 use stripefs_client::{Client, Error, FileId, Striping, WaitPolicy};
 use stripefs_protocol::metadata::{
-    ArchiveAction, Attributes, ClientStatus, ListClients, MigrationPhase, ServerState, SessionState,
+    ArchiveAction, Attributes, ClientStatus, GetAttributes, ListClients, MigrationPhase, ServerState,
+    SessionState,
 };
 
 use crate::administration::Administrator;
@@ -285,9 +286,16 @@ impl Scenario {
             while self.cluster.list_file_records()[&file].are_frozen_objects_read() {
                 self.cluster.executor.sleep(POLL_INTERVAL).await;
             }
-            self.client.get_attributes(file).await
+            self.fetch_attributes(file).await
         };
         self.require_success("a stat", attributes).await
+    }
+
+    /// Takes the access time from the leader, because its updates recall no lease.
+    async fn fetch_attributes(&self, file: FileId) -> Result<Attributes, Error> {
+        let attributes = self.client.get_attributes(file).await?;
+        let stored = self.client.get_administration().call(GetAttributes { file }).await?;
+        Ok(Attributes { access_time: stored.access_time, ..attributes })
     }
 
     /// Checks that a migration changes nothing that `stat` or `read` reports.
@@ -309,7 +317,7 @@ impl Scenario {
             self.require_success("a restripe to be queued", administrator.start_restripe(file)).await?;
         }
         self.wait_for_migrations(administrator).await?;
-        let after = self.require_success("a stat", self.client.get_attributes(file)).await?;
+        let after = self.require_success("a stat", self.fetch_attributes(file)).await?;
         if apply_access_time_reset(&before, &after, start_time..self.cluster.get_leader_time()) != after {
             return Err(Violation::AttributesChanged(format!("from {before:?} to {after:?}")));
         }
@@ -327,7 +335,7 @@ impl Scenario {
         }
         self.wait_for_migrations(administrator).await?;
         self.require_success("a state query", administrator.record_residency(file)).await?;
-        let after = self.require_success("a stat", self.client.get_attributes(file)).await?;
+        let after = self.require_success("a stat", self.fetch_attributes(file)).await?;
         // The stored bytes include the overflows of appends, which can exceed the size of a released file.
         let clamp = |attributes: &Attributes| Attributes {
             stored_bytes: attributes.stored_bytes.min(attributes.size),
