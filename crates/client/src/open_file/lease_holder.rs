@@ -42,7 +42,7 @@ const GRANT_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, SILENCE_TIMEOUT);
 /// Between the requests with which a holder at a coordinator asks the leader to take over.
 const LEADER_CHECK_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(30));
 /// A holder waits for an overdue leader until between half of this and one and a half times it before its deadline.
-const LEADER_RESERVE: Duration = Duration::from_millis(400);
+const LEADER_RESERVE: Duration = Duration::from_millis(300);
 /// A holder has no timer of its own while the deadline of its renewer is further away than this.
 const SHARED_DEADLINE_RESERVE: Duration = Duration::from_millis(900);
 const SHARED_DEADLINE_CHECK_INTERVAL: Duration = Duration::from_millis(250);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use stripefs_protocol::metadata::{CheckLeader, MetadataError};
+use stripefs_protocol::metadata::{MetadataError, WaitForLeadership};
 use stripefs_protocol::timing::{POLL_QUIET_DURATION, UNREACHABLE_TIMEOUT};
 
 use super::{Leader, MetadataClient, Route};
@@ -35,15 +35,17 @@ impl MetadataClient {
         }
     }
 
-    /// Sends nothing to `leader`, and delays no call to it, because it may only be busy.
+    /// Sends nothing to `leader`, and delays no call to it, because it may only be busy. The replicas hold each probe
+    /// until about the next search, so an election's winner is found before the page leases of all mounts need coordinators.
     async fn search_successor(self, leader: Leader, discovery_count: u64) {
         let addresses = self.get_addresses().into_iter().filter(|address| *address != leader.route.address);
         let transport = &self.0.transport;
-        let mut probes: FuturesUnordered<_> = addresses
-            .map(
-                |address| async move { (address, transport.call(address, Lane::Control, CheckLeader).await) },
-            )
-            .collect();
+        let mut probes: FuturesUnordered<_> =
+            addresses
+                .map(|address| async move {
+                    (address, transport.call(address, Lane::Poll, WaitForLeadership).await)
+                })
+                .collect();
         while let Ok(Some((address, result))) =
             self.0.runtime.run_with_timeout(UNREACHABLE_TIMEOUT, probes.next()).await
         {
