@@ -112,6 +112,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Replies that the kernel has not applied yet](unapplied-replies.md)
 - [An exhaustive model of the kernel's size](kernel-size-model.md)
 - [Page leases](page-leases.md)
+- [Idle page leases](idle-leases.md)
 - [Page reads that wait for the size](parked-reads.md)
 - [A stopped coordinator](stopped-coordinator.md)
 - [Many mounts open one file](many-mounts.md)

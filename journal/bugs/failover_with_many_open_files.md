@@ -1,7 +1,5 @@
 # A change of the leader stalls mounts with thousands of open files
 
-**Fixed, except for files that are mapped or open with `O_APPEND`.**
-
 **Found by.** [The measurement of small files](../small-file-cost.md). An independent tester (a model) found the cause.
 
 **How it showed.** 64 processes on 4 mounts created files, wrote 1 KiB to each and kept them open. Then the leader was killed.
@@ -30,7 +28,7 @@ so every lease then keeps polling its coordinator.
 but the workers were replaced all the same, and a lookup then took 5.1 s. The other leases share one deadline, which had probably passed. It was reverted.
 Also, a new leader recalls the lease of each file that its holder has written, since the generation has passed.
 
-**Fix.** While a mount has 256 leases at coordinators, another lease on the size alone waits for the leader until it is recalled or about to expire. The mount then
+**First fix, since removed.** While a mount had 256 leases at coordinators, another lease on the size alone waits for the leader until it is recalled or about to expire. The mount then
 inflates the kernel's size and returns the lease, as for concurrent writers. That takes no request. The size stays inflated until the last `close`, because thousands of
 refreshes at the end of a back-off would be the same overload. Keeping those leases at the new leader was rejected: it cannot know whether another client has had a grant for writing.
 
@@ -42,6 +40,8 @@ refreshes at the end of a back-off would be the same overload. Keeping those lea
 | With the fix | 2.4, 2.8, 2.7 | 40, 39, 37 |
 | With the fix and `--open-for-append` | 9.0 | 25 |
 
-**Open.** An appender and a mapping need the true size, so their leases all still move. That needs one poll and subscription for all leases at a server. Mappings were not run. On four CPUs, the case with `O_APPEND` took 19.7 s.
+That widened the inflated size, and did not help appenders and mappings, which need the true one.
 
-**Tests.** `a_bounded_number_of_leases_leaves_the_leader_for_coordinators`, and the case `failover_with_many_append_files`.
+**Fix.** [One channel for each mount, and watches](../idle-leases.md), which has the costs. The limit is gone. With `O_APPEND` on four idle CPUs, the slowest call took 2.5 to 3.6 s. Mappings were not run.
+
+**Test.** `a_thousand_leases_outlast_a_metadata_outage`.

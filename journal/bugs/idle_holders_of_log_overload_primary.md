@@ -1,4 +1,4 @@
-# Idle holders of a growing log overload its primary (open)
+# Idle holders of a growing log overload its primary
 
 **Found by.** An independent tester (a model).
 
@@ -9,6 +9,6 @@ its successors were declared down about 20 times in 30 s. An append took 22 to 2
 (`storage/src/page_leases/coordinator.rs`). Once that server is late, waiting polls report it, and all holders move to its successor with new
 handshakes.
 
-**Open:** no fix attempted yet.
+**Fix.** [One channel for each mount, and watches](../idle-leases.md), which has the costs. The holders spread over the servers, the busiest of which used 0.02 cores. An append took 0.3 s.
 
-**Test.** The expected-failure test `idle_holders_of_log_overload_primary`.
+**Tests.** `idle_traffic_does_not_grow_with_files_or_objects` and `a_holder_keeps_its_coordinator_and_its_pages_when_another_server_stops`.

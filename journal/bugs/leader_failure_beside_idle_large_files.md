@@ -1,4 +1,4 @@
-# A leader failure beside idle, open large files overloads all storage servers (open)
+# A leader failure beside idle, open large files overloads all storage servers
 
 **Found by.** An independent tester (a model).
 
@@ -10,6 +10,6 @@ took 0.1 s.
 Each lease then subscribes at all objects every 0.4 s (`client/src/open_file/lease_holder.rs`): 84,000 calls a second here. The limit of 256 counts
 one mount's leases, not objects. Late subscriptions report primaries, and those failovers sustain the overload.
 
-**Open:** no fix attempted yet.
+**Fix.** [One channel for each mount, and watches](../idle-leases.md), which has the costs. Writes took at most 0.3 s, and the servers were idle again after 15 to 20 s.
 
-**Test.** The expected-failure test `leader_failure_beside_idle_large_files`.
+**Tests.** `a_thousand_leases_outlast_a_metadata_outage`, and the simulator's load `leader-failure`.

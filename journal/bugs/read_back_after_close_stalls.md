@@ -8,6 +8,6 @@ s. The same reads 20 s after the close took at most 1.5 s.
 **Cause,** as read from the source. Until the seal, an open for reading takes a lease at a coordinator, and subscribes at every object
 (`client/src/open_file/lease_holder.rs`). The seal and each swap of the drain start a new generation, at which every holder subscribes again.
 
-**Open:** no fix attempted yet.
+**Open.** With [idle leases free of cost](../idle-leases.md#open), opens still took 10 to 13 s, and reads 2.9 s.
 
 **Test.** The expected-failure test `read_back_after_close_stalls`.

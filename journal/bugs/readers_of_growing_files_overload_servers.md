@@ -1,4 +1,4 @@
-# Idle readers of large files that are being written overload all storage servers (open)
+# Idle readers of large files that are being written overload all storage servers
 
 **Found by.** An independent tester (a model).
 
@@ -10,6 +10,6 @@ no call took over 3.5 s.
 (`client/src/open_file/lease_holder.rs`). The limit of 256 leases does not apply, because `avoid_coordinator` is false for a holder without a lease of
 the leader. Waiting subscriptions then request layouts and report primaries (`open_file/attempt.rs`), which adds load.
 
-**Open:** no fix attempted yet.
+**Fix.** [One channel for each mount, and watches](../idle-leases.md), which has the costs. The slowest call took 1.5 to 3.6 s.
 
-**Test.** The expected-failure test `readers_of_growing_files_overload_servers`.
+**Tests.** `idle_traffic_does_not_grow_with_files_or_objects`.

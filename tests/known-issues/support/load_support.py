@@ -4,18 +4,16 @@ import contextlib
 import ctypes
 import itertools
 import os
-import random
 import resource
 import subprocess
 import time
 import uuid
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from clients_support import PROCESSES, wait_until
 from fault_cluster import run_program
 from local_cluster import KIB, write_file
-from mount_support import BINARY_PATH, MIB, run_test
+from mount_support import BINARY_PATH, run_test
 from network_cluster import Probe
 from stall_support import STALL_LIMIT_SECONDS
 
@@ -118,29 +116,3 @@ def check_longest_call(cluster, probes, observation_seconds):
     assert not errors, f"{len(errors)} calls failed, the first with {errors[0]!r}"
     seconds = max(probe.get_longest_seconds() for probe in probes)
     return seconds < STALL_LIMIT_SECONDS, f"the longest call: expected: under {STALL_LIMIT_SECONDS} s; actual: {seconds} s"
-
-
-def start_job_with_open_files(cluster, file_count, end_offset=300 * MIB):
-    """Keep `file_count` files open for writing on eight mounts, and return probes of their writes and of a ninth mount's.
-
-    With an `end_offset` above 260 MiB, each sparse file has 33 objects. The servers get half of the CPUs, so they starve no other node.
-    """
-    os.sched_setaffinity(0, ALL_CPUS[: len(ALL_CPUS) // 2])
-    cluster.start_cluster("--servers", 13, "--targets", 3, "--mounts", 9, "--capacity", "16G")
-    set_affinity(cluster.get_process_ids("storage"), ALL_CPUS[len(ALL_CPUS) // 2 :])
-
-    def create_file(path, size):
-        descriptor = os.open(path, os.O_CREAT | os.O_WRONLY)
-        for offset in (size, 0):
-            os.pwrite(descriptor, b"x" * 4 * KIB, offset)
-        return descriptor
-
-    other_descriptor, offsets = create_file(f"{cluster.mounts[8]}/other", 300 * MIB), itertools.count(end_offset + 4 * KIB, 512)
-    with ThreadPoolExecutor(8) as executor:
-        descriptors = list(executor.map(lambda index: create_file(f"{cluster.mounts[index % 8]}/{index}", end_offset), range(file_count)))
-    probes = [
-        Probe(lambda: os.pwrite(other_descriptor, bytes(64 * KIB), random.randrange(64) * 4 * MIB), interval=0.1),
-        Probe(lambda: os.pwrite(random.choice(descriptors), b"x" * 512, next(offsets)), interval=0.1),
-    ]
-    check_baseline(probes)
-    return probes
