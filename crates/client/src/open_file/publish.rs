@@ -14,10 +14,11 @@ use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{DelayCause, FileError, LayoutGrant, WaitForPageRecalls};
 use stripefs_protocol::page_lease::*;
 use stripefs_protocol::timing::{PAGE_LEASE_DURATION, SILENCE_TIMEOUT, TRUNCATE_RECALL_TIMEOUT};
-use stripefs_rpc::Lane;
+use stripefs_rpc::{CallError, Lane};
 use tokio::sync::SetOnce;
 
 use super::OpenFile;
+use super::attempt::AttemptError;
 use super::size::Snapshot;
 use super::view::LayoutView;
 use crate::context::Context;
@@ -29,6 +30,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const DEPARTURE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Replaces `SILENCE_TIMEOUT` as the wait for write-backs while a holder is known to be unresponsive.
 const REPEATED_WRITE_BACK_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long publications go through a primary after their coordinator was unreachable.
+const RELAY_DURATION: Duration = Duration::from_secs(30);
 const MAX_REMEMBERED_COORDINATOR_COUNT: usize = 16;
 
 /// Subscriptions, each with the local time of its expiry.
@@ -132,6 +135,8 @@ pub(super) struct Publications {
     published_sizes: BTreeMap<CoordinatorId, SizeBound>,
     /// The [`HolderDigest::version`] up to which all holders of each coordinator have left it.
     departed_versions: BTreeMap<CoordinatorId, u64>,
+    /// Until then, publications to each of these coordinators are relayed.
+    relay_ends: BTreeMap<CoordinatorId, BootTime>,
     own_size: SizeBound,
     /// The generation of the newest grant for writing.
     writable_generation: Generation,
@@ -476,7 +481,7 @@ impl OpenFile {
                 level: PageLeaseLevel::WritablePages,
                 size: SizeBound::default(),
             };
-            let reply = async move { context.transport.call(coordinator.address, Lane::Control, call).await };
+            let reply = self.send_publication(call);
             let reply = self.wait_for_coordinator(coordinator, holder_version, reply);
             context.runtime.run_with_timeout(expiry - context.runtime.get_boot_time(), reply)
         };
@@ -527,11 +532,33 @@ impl OpenFile {
             level: PageLeaseLevel::Pages,
             size,
         };
-        let send_call = || context.transport.call(coordinator.address, Lane::Control, call.clone());
+        let send_call = || self.send_publication(call.clone());
         let reply = repeat_until(&self.context, deadline, send_call);
         if let Some(size) = self.wait_for_coordinator(coordinator, holder_version, reply).await.flatten() {
             insert_bounded(&mut self.publications.lock().published_sizes, coordinator, size);
         }
+    }
+
+    /// Holders stay at a coordinator that only this client cannot reach, so a primary of the file then relays `call`.
+    async fn send_publication(&self, call: PublishChange) -> Result<SizeBound, AttemptError> {
+        let (context, coordinator) = (&self.context, call.coordinator);
+        let relay_end = self.publications.lock().relay_ends.get(&coordinator).copied();
+        let mut relay = None;
+        if relay_end.is_some_and(|end| context.runtime.get_boot_time() < end) {
+            let view = self.get_view();
+            let mut addresses = view.objects.iter().map(|object| object.route.primary.address);
+            relay = addresses.find(|address| *address != coordinator.address);
+        }
+        let result = context.transport.call(relay.unwrap_or(coordinator.address), Lane::Control, call).await;
+        let relay_ends = &mut self.publications.lock().relay_ends;
+        match &result {
+            Err(_) if relay.is_some() => _ = relay_ends.remove(&coordinator),
+            Err(CallError::Rpc(_)) => {
+                insert_bounded(relay_ends, coordinator, context.runtime.get_boot_time() + RELAY_DURATION)
+            }
+            _ => {}
+        }
+        result
     }
 
     /// Returns `reply`, or `None` once every holder that has enrolled up to `holder_version` has left `coordinator`.

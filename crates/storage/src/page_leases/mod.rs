@@ -21,7 +21,7 @@ pub(crate) use replica_watches::IncomingLinks;
 use stripefs_layout::{BootTime, FileId, MAX_FILE_SIZE};
 use stripefs_protocol::lease_channel::*;
 use stripefs_protocol::page_lease::*;
-use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::storage::{ReadClock, StorageError};
 use stripefs_protocol::timing::PAGE_LEASE_DURATION;
 use stripefs_rpc::{Lane, Responder, Transport, batch_sends};
 use stripefs_runtime::Runtime;
@@ -281,12 +281,28 @@ impl Coordinators {
         responder.respond::<ReleasePageLease>(Ok((self.id, holders)));
     }
 
+    /// Serves a writer that cannot reach the coordinator of `change`.
+    async fn relay_publication(self: Arc<Self>, change: PublishChange, responder: Responder) {
+        let CoordinatorId { address, registration } = change.coordinator;
+        // Any other process at that address would relay the request again.
+        let clock = self.transport.call(address, Lane::Control, ReadClock).await;
+        let size = match clock.is_ok_and(|clock| clock.registration == registration) {
+            true => self.transport.call(address, Lane::Control, change).await.ok(),
+            false => None,
+        };
+        responder.respond::<PublishChange>(size.ok_or(StorageError::NotReady));
+    }
+
     pub fn publish_change(self: &Arc<Self>, change: PublishChange, mut responder: Responder) {
         if self.skips_recall_wait {
             std::mem::replace(&mut responder, Responder::new(drop))
                 .respond::<PublishChange>(Ok(SizeBound::default()));
         }
-        let reason = if change.coordinator != self.id {
+        let reason = if change.coordinator.address != self.id.address
+            && change.coordinator.registration != self.id.registration
+        {
+            return self.runtime.spawn(self.clone().relay_publication(change, responder));
+        } else if change.coordinator != self.id {
             format!("coordinator {:?} was replaced by {:?}", change.coordinator, self.id)
         } else if change.ranges.len() > MAX_RECALLED_RANGE_COUNT {
             format!(

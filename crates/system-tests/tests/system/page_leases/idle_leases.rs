@@ -192,6 +192,23 @@ async fn find_primary(mount: &Mount) -> SocketAddr {
     objects[0].replicas[0].location.address
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_primary_relays_the_changes_of_a_writer_that_cannot_reach_the_coordinator() {
+    let cluster = Cluster::start().await;
+    let (writer, link, mut mount) = start_writer_and_mount(&cluster).await;
+    while find_coordinator(&mount).await == find_primary(&mount).await {
+        mount = Mount::start(&cluster).await;
+    }
+    sleep_seconds(SETTLING_SECONDS).await;
+    let coordinator = find_coordinator(&mount).await;
+    *link.silent_address.lock() = Some(coordinator);
+    for (size, limit) in [(20, SILENCE_TIMEOUT + PROMPT_REPLY_TIME), (30, PROMPT_REPLY_TIME)] {
+        let duration = measure_duration(writer.write_at(0, create_data(2, size))).await;
+        assert!(duration < limit, "the write of {size} bytes took {duration:?}");
+        assert_eq!(mount.get_size(), size);
+    }
+}
+
 /// Answers coordinators, but hears nothing from the leader or the other replicas.
 struct IsolatedPrimary(Arc<dyn Service>);
 
