@@ -35,6 +35,9 @@ so these are not the gains of this change alone. "Before" is the finders' figure
 | Leader failure beside 400 holders of a sealed file | Over 40 | **38.8**, 1.3, **36.3** | |
 | 200 readers of a just-closed file | 8 to 19 | **10.9, 10.0, 12.9** | |
 
+With a faster search for the next leader, the case of the sealed file [passed 5 of 9 runs](bugs/holders_overload_each_primary.md). In three further runs of 80 s, the servers ended at 0.2 to 0.6 cores
+after the reload. Their load came in waves, probably because slow size queries make a mount return a lease for 30 s.
+
 ## What failed
 
 The first three rows were measured on a machine with a load average above 100, and each changed several things at once.
@@ -49,6 +52,7 @@ The first three rows were measured on a machine with a load average above 100, a
 ## Costs
 
 - A change is published to up to 16 coordinators instead of one. With many appending mounts, the total work of publications grows by that factor. It was not measured.
+- A server that stores nothing of a file can be on the path of its writes: see [a cut link](bugs/writer_cut_from_coordinator_stalls_writes.md) and [a slow one](bugs/slow_coordinator_stalls_writes.md).
 - Those 16 servers hold all watches, one entry for each replica. The failure of one makes a sixteenth of the mounts subscribe again at all their objects.
 - A coordinator opens connections to the addresses in a holder's routes, which it cannot check. It sends nothing to a peer without the cluster's certificate.
 - A holder leaves an overdue leader 0.15 to 0.45 s before its deadline. If enrolling takes longer, it loses its pages and inflates the size until it has enrolled.
