@@ -8,4 +8,4 @@
 
 **Open:** no fix attempted yet. The leader could omit the servers that it avoids as slow, and a mount could leave one that the list no longer has.
 
-**Test.** None yet.
+**Test.** The expected failure `slow_coordinator_stalls_writes`.
