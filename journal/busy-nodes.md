@@ -6,11 +6,12 @@ Each waiting call also asked the leader ten times a second. A review of the sour
 | Detector | Change | Before | After |
 |---|---|--:|--:|
 | A client cannot reach a live primary | The interval between role swaps is 20 ms for each report a second, from 2 to 60 s. It starts over after 5 s without a report, so a later fault is not delayed. | A swap every 2 s | At most 6 in 36 s with 400 clients |
+| A primary's server seems slow | It stays for 30 s if that begins within 5 s of a role swap or of such a move. | A move every 1.2 s, and writes of 15.7 s | 2.8 s |
 | A call waits for a primary | Its reports and layout polls are a quarter of its age apart, from 0.1 to 1 s. Reports and retries have jitter. | 10 requests a second | Under 2 |
 | A mount's worker is silent for 0.8 s | One with a runnable thread stays for 10 s, unless its pages may be stale. | Thousands of replacements, with 600 mounts on five CPUs | Unit test only |
 | Shard syncs list an object | Listings have four threads of their own, instead of blocking the clients' 48 on one mutex. | Read from the source | Not measured |
 
-The first two rows are from `role_swaps_and_reports_become_rare_while_they_do_not_help`, in virtual time. The "before" of the second is from the source.
+The second row is from 400 servers. The first and third are from `role_swaps_and_reports_become_rare_while_they_do_not_help`, in virtual time. The "before" of the third is from the source.
 
 **Why a share of the age.** An exponential back-off can double a stall, and a failover already takes up to 3 s of the 5 s. A quarter of the age bounds that cost, and needs no counter.
 
@@ -35,6 +36,7 @@ Its write waited another 28 s, against 1.1 s before. The number of reporters tel
 
 **The same back-off for slow servers** (in the history, as "Back off from moves of an object that do not help"). With 60 servers and a delay that followed the primary, the object moved
 6 times in 120 s instead of 8. The guess that it would visit a tenth of all servers was wrong: it returns to its standbys, whose quarantines already grow.
+Removing it was a mistake too: [400 real servers](bugs/new_primaries_seem_slow_in_turn.md) showed the loop within an hour. A narrower rule is now in place.
 
 ## Open
 

@@ -1,7 +1,7 @@
 # Not waiting for the slowest shard
 
 **Conclusion.** Where single servers are late and bandwidth is not the limit, a codeword gets one more parity fragment on the spare, and its write needs any k + m.
-Beside pausing servers that gives 1.4 times the rate. On 64 real machines it shortens the slowest 1% of the writes, and gains little bandwidth. Hard disks gain nothing. The reference still waits for all of its copies.
+Beside pausing servers that gives 1.4 times the rate. On 64 real machines it shortens the slowest 1% of the writes, and gains little bandwidth. On [400](time-at-full-size.md#after-the-new-leases-and-surplus-fragments) it gained nothing, and sent 9% more. Hard disks gain nothing. The reference still waits for all of its copies.
 
 **Problem.** On [400 servers](time-at-full-size.md), 6 of 10 fragments were durable after 15 to 20 ms, and the last one 23 to 28 ms later. Hedges start after 50 ms at the earliest.
 

@@ -1,8 +1,8 @@
 # Where the time goes on 400 servers
 
-**Conclusion.** 512 writers stored 200 GB in 55.8 s while 20 of 400 servers drained, beside 3,008 active mounts. That is 7 times the limit of the links.
-Machines mostly waited: each writer has one call in flight, which ends with the slowest of 13 servers. The last third of the time belonged to a few clients
-that their hypervisor starved. No run had a wrong byte or a failed call, but **the limit of 5 s does not hold at this size on these machines**.
+**Conclusion.** 90% of the clients store 200 GB in 36 s while 20 of 400 servers drain, beside 3,008 active mounts. That is 5 times the limit of the links, and **no faster than 0.5.0**.
+Machines mostly wait: each writer has one call in flight, on 13 servers. The last third of the time belongs to a few clients that their hypervisor starves.
+No run had a wrong byte or a failed call. [The second measurement](#after-the-new-leases-and-surplus-fragments) is the current one, and the sections after it describe 0.5.0.
 
 ## Questions that need separate machines
 
@@ -17,6 +17,61 @@ One machine shares 32 cores between all nodes, so it cannot answer these:
 
 [scaling.md](../docs/operator/scaling.md#400-servers) describes the machines. Each set of machines was new, and its hosts were shared with others.
 `machine.py timeline` of [`bench/machines`](../bench/machines/README.md) prints the figures below from one sample a second on every machine.
+
+## After the new leases and surplus fragments
+
+0.5.0 (with LTO) alternated with a build without LTO on the same 469 machines, each time on a new cluster. That build had the [session poll](leader-load.md), the [idle leases](idle-leases.md),
+the [back-off of moves](busy-nodes.md), and [surplus fragments](surplus-fragments.md) with their first, more eager signal. The drain started after 12 s.
+
+| 187 GiB | 0.5.0 | New |
+|---|--:|--:|
+| Write and `fsync` (MiB/s) | 3,598, 4,041, 3,595 | 3,826, 3,618, 3,280 |
+| Half of the clients had finished (s); limit 4.8 | 31.3, 30.4, 33.1 | 33.9, 33.4, 32.6 |
+| 90%; limit 7.2 | 34.6, 31.6, 36.8 | 36.0, 39.4, 34.7 |
+| All; limit 18.3 | 53.2, 47.4, 53.3 | 50.1, 52.9, 58.4 |
+| A write on the median machine: median (ms) | 58, 62, 62 | 63, 63, 58 |
+| ... the slowest 1% | 407, 294, 411 | 436, 344, 495 |
+| Bytes sent for each byte | 1.28 | 1.40 |
+| Read-back: half; 90%; all (s, medians) | 16.6; 22.1; 32.4 | 16.7; 23.1; 35.3 |
+| Drain (s) | 13.2, 8.5, 13.5 | 16.8, 18.3, 16.0 |
+| Slowest call of the checkpoint (s) | 2.4, 1.9, 3.7 | 2.5, 1.9, 2.8 |
+| Slowest of about 250,000 small calls (s) | **5.2**, 2.5, 2.6 | 2.3, 2.6, 2.0 |
+| Small calls over 1 s | 1,239, 73, 268 | 84, 62, 64 |
+| The leader's share of 8 cores, without its tunnel | 25, 22, 25% | 27, 25, 24% |
+
+**The limit** is each client's 3,740 MiB at its own rate of plain TCP, measured once for 25 s between those runs. Half of the clients sent at least 785 MiB/s, 90% at least 521, and all at least 204.
+
+| Share of CPU time until 90% had finished writing, second new run | 64 clients | 400 servers | The leader |
+|---|--:|--:|--:|
+| Computing: stripefs and the ranks | 17% | 12% | 25% |
+| Sending: the network's tunnel and other programs | 12% | 17% | 16% |
+| Kernel threads | 4% | 10% | 6% |
+| Stolen by the hypervisor | 13% | 6% | 11% |
+| Idle, waiting for the disk | 0% | 5% | 1% |
+| Idle | 59% | 49% | 45% |
+
+**Why the last were last.** The last three clients had 50 to 58% of their CPU time stolen. They had the same work and no fault.
+
+**Each change by itself,** on 64 servers with 80 writers and 8 GiB, in seconds until 90% had finished:
+
+| Build | Three alternating runs | Median write (ms) |
+|---|--:|--:|
+| 0.5.0 | 7.2, 6.8, 7.3 | 44, 45, 44 |
+| Surplus fragments, and the session poll | 7.1, 6.8, 6.5 | 49, 47, 47 |
+| ... and [staged writes](staged-writes.md), which were reverted | 9.3, 6.4, 5.9 | 45, 41, 40 |
+
+Two runs at full size had staged writes. In the first, one object [changed its primary every 1.2 s](bugs/new_primaries_seem_slow_in_turn.md): 90% took 56.8 s, and one write 15.7 s. After that fix they took 39.1 and 5.0 s,
+with a median write of 53 ms.
+
+**Wrong guesses.** We expected the slowest fragment and the second durable step to be most of a write. Removing both lowered the median from about 60 to 45 and 53 ms, and raised no rate.
+We also expected the poll to free the leader's CPUs. It receives a quarter less, but uses as much; these runs have no profile of it. On these machines 0.5.0's leader was not saturated either.
+
+**What stands in the way of twice the limit, 14.4 s:**
+
+1. **The servers' CPUs on these machines.** They are 39% busy and 6% stolen at 17 MiB/s each, and stripefs is under a third of that. If the cost is linear, they are saturated at 18 s. The limit of plain TCP omits their disks and TLS.
+2. **Single servers are saturated long before that.** The busiest had 7 to 12% of idle time, and 18 to 23% stolen. A write needs 13 servers, and a surplus passes only one of them. Its extra 9% of bytes may cost what it gains.
+3. **The reference needs all three copies, after the fragments.** A quorum is [another replication protocol](surplus-fragments.md#the-reference), and one step [lost data](staged-writes.md).
+4. **The first write** still took 1.0 to 1.8 s in the first run with staged writes, mostly for its lease. Two round trips were removed afterwards, and it was not measured again.
 
 ## The table
 
