@@ -132,16 +132,17 @@ fn undelete_of_a_database_returns_its_journal_or_names_it() {
         &cluster.run_command(&format!("undelete {root}/run/db {root}/run/db-journal")),
         "recovered: 2",
     );
-    remove_names(&directory, "db-journal db");
-    assert_contains(&cluster.run_command(&format!("undelete {root}/run/db")), "recovered: 2");
-    ["db-journal", "db"].into_iter().for_each(|name| remove_names(&directory, name));
-    assert_contains(
-        &cluster.run_failing_command(&format!("undelete {root}/run/db")),
-        "db-journal: not recovered",
-    );
-    assert_eq!(list_names(&directory, "run"), ["db"]);
-    cluster.run_command(&format!("undelete {root}/run/db-journal"));
-    assert_eq!(list_names(&directory, "run"), ["db", "db-journal"]);
+    // One process that removes the journal first may have changed the database in between.
+    for removals in [&["db-journal db"][..], &["db-journal", "db"]] {
+        removals.iter().for_each(|names| remove_names(&directory, names));
+        assert_contains(
+            &cluster.run_failing_command(&format!("undelete {root}/run/db")),
+            "db-journal: not recovered",
+        );
+        assert_eq!(list_names(&directory, "run"), ["db"]);
+        cluster.run_command(&format!("undelete {root}/run/db-journal"));
+        assert_eq!(list_names(&directory, "run"), ["db", "db-journal"]);
+    }
 }
 
 #[test]

@@ -68,7 +68,9 @@ fn judge_journals(
     if existed == Some(false) || is_earlier_removal || entry.is_some_and(|entry| entry.is_name_in_use) {
         return None;
     }
-    build_verdict(index, existed.filter(|_| entry.is_some()))
+    // Outside the removal of a tree, the process may have discarded the journal, and then changed the database.
+    let is_one_removal = is_walked(journal) && is_walked(database_file);
+    build_verdict(index, existed.filter(|_| entry.is_some() && is_one_removal))
 }
 
 /// Replaces the selection of journals with at most one for each name, and returns the verdicts on those. The first
