@@ -179,11 +179,6 @@ fn a_new_leader_that_does_not_wait_for_old_leases_gives_stale_metadata() {
 }
 
 #[test]
-fn a_deposed_leader_that_answers_polls_gives_stale_metadata() {
-    assert_defect_is_found(Defect::SkipPollConfirmation, Some(Fault::LeaderChange), is_stale_metadata);
-}
-
-#[test]
 fn an_eviction_that_releases_locks_at_once_lets_two_holders_write() {
     assert_defect_is_found(Defect::SkipEvictionWait, Some(Fault::StaleRoute), |violation| {
         matches!(violation, Violation::LockNotExclusive(_))

@@ -550,3 +550,32 @@ async fn the_close_of_an_evicted_session_survives_a_leader_change() {
     sleep(2 * SESSION_TIMEOUT).await;
     assert!(is_deleted_soon(&fixture, file).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_deposed_before_or_during_a_poll_extends_no_lease() {
+    for lease_defect in [None, Some(stripefs_metadata::LeaseDefect::SkipPollConfirmation)] {
+        for is_deposed_during_hold in [false, true] {
+            let options = stripefs_metadata::MetadataOptions { lease_defect, ..Default::default() };
+            let fixture = Fixture::start_with_options(options);
+            let session = fixture.open_session(1).await;
+            let mut poll = crate::overload::build_poll(session);
+            poll.renewal.acknowledged = fixture.reassert_locks(session, &[]).await.unwrap().id;
+            poll.max_hold = SECOND;
+            let depose_leader = async {
+                if is_deposed_during_hold {
+                    sleep(SECOND / 2).await;
+                }
+                fixture
+                    .cluster
+                    .set_leader(None, LeaderChange { keep_stale_leader: true, ..Default::default() });
+            };
+            let ((), result) = tokio::join!(biased; depose_leader, async {
+                fixture.call_replica(0, stripefs_rpc::Role::Client, poll).await
+            });
+            match lease_defect.filter(|_| cfg!(feature = "fault-injection")) {
+                None => assert!(matches!(result, Err(MetadataError::NotLeader { .. })), "{result:?}"),
+                Some(_) => assert!(result.is_ok_and(|reply| reply.has_timed_out)),
+            }
+        }
+    }
+}
