@@ -50,10 +50,20 @@ fn attach_process(process_id: i32) -> File {
     // SAFETY: the call has no preconditions.
     unsafe { libc::setfsuid(libc::geteuid()) };
     let memory = File::open(format!("/proc/{process_id}/mem")).unwrap();
-    for entry in fs::read_dir(format!("/proc/{process_id}/task")).unwrap() {
-        let thread_id = entry.unwrap().file_name().to_str().unwrap().parse().unwrap();
+    let threads = Vec::from_iter(fs::read_dir(format!("/proc/{process_id}/task")).unwrap().flatten());
+    for entry in &threads {
+        let thread_id = entry.file_name().to_str().unwrap().parse().unwrap();
         call_ptrace(libc::PTRACE_SEIZE as _, thread_id, 0, libc::PTRACE_O_TRACESYSGOOD as usize);
         call_ptrace(libc::PTRACE_INTERRUPT as _, thread_id, 0, 0);
+    }
+    // A thread that has not left its interrupted `read` yet could return a request from it, whose entry no stop reports.
+    let is_running = |entry: &fs::DirEntry| {
+        let status = fs::read_to_string(entry.path().join("status")).unwrap_or_default();
+        let has_line = |line: &str| status.contains(line);
+        (has_line("\nState:\tR") || has_line("\nState:\tS")) && !has_line("\nTracerPid:\t0\n")
+    };
+    while threads.iter().any(is_running) {
+        thread::sleep(Duration::from_micros(100));
     }
     memory
 }
