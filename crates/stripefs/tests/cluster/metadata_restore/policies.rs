@@ -1,13 +1,17 @@
 //! The policies and access times of a backup.
 
+use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, UTIME_OMIT, mknodat, utimensat};
+
 use super::*;
 
 #[test]
 fn a_restore_suspends_the_rules_and_counts_as_a_use_of_every_file() {
     let cluster = &TestCluster::start(2, 1);
-    fs::write(cluster.get_path(0, "input"), "content").unwrap();
-    let times = fs::FileTimes::new().set_accessed(std::time::SystemTime::UNIX_EPOCH);
-    cluster.open_file(0, "input").set_times(times).unwrap();
+    // The leader's first sweep would update the access time of a file that is open.
+    let (path, epoch) = (cluster.get_path(0, "input"), Timespec::default());
+    mknodat(CWD, &path, FileType::RegularFile, Mode::RUSR, 0).unwrap();
+    let last_modification = Timespec { tv_nsec: UTIME_OMIT, ..epoch };
+    utimensat(CWD, &path, &Timestamps { last_access: epoch, last_modification }, AtFlags::empty()).unwrap();
     cluster.run_command("policy add removed purge mnt/0 --age 30d --interval 1s");
     cluster.run_command("policy add kept archive mnt/0 --name absent --interval 1s");
     let list_unread = || cluster.run_command("find stripefs:/ --type f --atime +30");
