@@ -180,19 +180,22 @@ impl<S: StagedState> Restore<S> {
         Ok(())
     }
 
-    /// Records the copies in `archive`. `backup_revision` is that of the backup's tier.
+    /// Records the copies in `archive`. `backup_revision` is that of the backup's tier. Without
+    /// `is_recorded_location`, `archive` may be the destination of a move that no disk has recorded yet.
     pub async fn list_copies(
         mut self,
         runtime: &Runtime,
         archive: &Archive,
         backup_revision: Option<u64>,
+        is_recorded_location: bool,
         report_warning: impl Fn(String) + Sync,
     ) -> Result<Self, ListingError> {
         archive.check_marker().await?;
         self.load_abandoned_copies(archive, backup_revision, &report_warning).await?;
         // A release waits for the deletion of the file's previous copy. But 0.5.0 did not, and a mirror can bring that copy
         // back. A later backup knows that it is replaced.
-        let may_have_replaced_copies = self.get_tier()?.map(|tier| tier.revision) != backup_revision
+        let may_have_replaced_copies = !is_recorded_location
+            || self.get_tier()?.map(|tier| tier.revision) != backup_revision
             || !stripefs_controller_state::get_cluster_version(&*self.state.get_view())?.is_current();
         let mut first_unchecked_copy = ArchiveCopyId::default();
         for group in archive.list_groups().await? {

@@ -147,7 +147,8 @@ pub(super) async fn restore_tier(
     let list_copies = async {
         let archive = Archive::new(open_tier(location)?, tier.archive);
         let print_warning = |warning| print_diagnostic(format_args!("stripefs: {warning}"));
-        anyhow::Ok(restore.list_copies(runtime, &archive, backup_revision, print_warning).await?)
+        let is_recorded = location.compute_checksum() == tier.location.compute_checksum();
+        anyhow::Ok(restore.list_copies(runtime, &archive, backup_revision, is_recorded, print_warning).await?)
     };
     list_copies.await.with_context(|| {
         format!(

@@ -120,8 +120,9 @@ impl Cluster {
             restore.omit_tier();
         } else if self.defect != Some(Defect::SkipTierListing) {
             let archive = Archive::new(Arc::new(self.tier.clone()), tier.archive);
-            let listing = restore
-                .list_copies(&runtime, &archive, Some(tier.revision), |warning| tracing::warn!(warning));
+            let listing = restore.list_copies(&runtime, &archive, Some(tier.revision), true, |warning| {
+                tracing::warn!(warning)
+            });
             restore = listing.await.map_err(convert_error)?;
         }
         let mut files = BTreeMap::new();

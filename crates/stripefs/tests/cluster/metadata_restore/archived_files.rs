@@ -372,6 +372,15 @@ fn a_released_copy_that_has_lost_its_manifest_is_no_unfinished_upload() {
 
 #[test]
 fn a_replaced_copy_that_a_mirror_has_kept_is_not_taken_for_the_newest() {
+    restore_from_mirror_with_replaced_copy(|cluster| drop(cluster.run_command("tier configure mirror")));
+}
+
+#[test]
+fn a_replaced_copy_is_doubted_in_a_mirror_that_no_disk_has_recorded() {
+    restore_from_mirror_with_replaced_copy(|_| ());
+}
+
+fn restore_from_mirror_with_replaced_copy(move_tier: impl FnOnce(&TestCluster)) {
     let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
     let (tier, mirror) = (cluster.get_tier_directory(), cluster.get_directory().join("mirror"));
     model.create_file(cluster, "file", "-c 1", MIB);
@@ -385,7 +394,7 @@ fn a_replaced_copy_that_a_mirror_has_kept_is_not_taken_for_the_newest() {
     cluster.wait_for_deletions();
     let manifest = get_update_directory(cluster, "file").with_file_name("manifest");
     copy_tree(&tier, &mirror);
-    cluster.run_command("tier configure mirror");
+    move_tier(cluster);
     cluster.stop().unwrap();
     // The leader was lost before its search for orphans had found that copy.
     let get_mirrored_path = |path: &Path| mirror.join(path.strip_prefix(&tier).unwrap());
