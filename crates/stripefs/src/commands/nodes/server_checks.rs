@@ -90,12 +90,21 @@ pub async fn list_restore_blockers(
     administration: &Administration,
     servers: &[&ServerStatus],
 ) -> Result<Vec<String>> {
+    let servers = servers.iter().filter(|server| count_replicas(server) == 0 || !server.is_up);
     let retention = match retry_query(async || administration.call(GetRestoreRetention).await).await {
-        Err(error) if is_unknown_request(&error) => None,
+        Err(error) if is_unknown_request(&error) => {
+            let doubtful_servers = servers.filter(|server| {
+                !server.is_up || server.targets.iter().any(|target| target.usage.replica_count > 0)
+            });
+            return Ok(Vec::from_iter(doubtful_servers.map(|server| format!(
+                "{} is down or stores replicas, and a metadata leader of the previous release cannot tell whether a repeated metadata restore needs them; upgrade the metadata replicas first",
+                escape_text(&server.name)
+            ))));
+        }
         result => result?,
     };
     let (Some(retention), mut reasons) = (retention, Vec::new()) else { return Ok(Vec::new()) };
-    for server in servers.iter().filter(|server| count_replicas(server) == 0 || !server.is_up) {
+    for server in servers {
         if retention.absent_servers.contains(&server.id)
             || may_have_retained_replica(administration, server, &retention).await?
         {

@@ -183,3 +183,15 @@ fn job_sees_no_error_while_nodes_roll_forward_and_back_and_the_upgrade_is_finali
     cluster.run_command("fsck");
     cluster.run_command("mirror verify mnt/2");
 }
+
+#[test]
+fn a_previous_leader_approves_no_server_that_a_restore_may_have_lacked() {
+    let cluster = start_previous_cluster(3, 0);
+    cluster.kill_node(NodeName::for_storage(2)).unwrap();
+    wait_until("the server is down", || {
+        list_items(&cluster.query_json("status")["servers"]).any(|server| server["is_up"] == false)
+    });
+    assert_contains(&cluster.run_failing_command("server remove storage-2"), "upgrade the metadata replicas");
+    let verdict = cluster.build_command("server safe-to-destroy storage-2").output().unwrap();
+    assert_contains(&String::from_utf8(verdict.stdout).unwrap(), "upgrade the metadata replicas");
+}
