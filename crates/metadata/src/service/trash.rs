@@ -226,6 +226,7 @@ impl Leader {
         for (&index, totals) in unsealed_indexes.iter().zip(join_all(queries).await) {
             let entry = &mut page.entries[index];
             entry.size = totals.map_or(entry.size, |totals| totals.size);
+            reply.data_change_times[index] = totals.map(|totals| totals.change_time);
         }
         Ok(reply)
     }

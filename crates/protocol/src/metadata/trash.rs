@@ -150,6 +150,8 @@ pub struct RemovalPage {
     pub lost_files: Vec<LostFile>,
     /// For each entry of `page`, the highest file ID at its removal. A file with a higher ID was created afterwards.
     pub max_file_ids: Vec<Option<FileId>>,
+    /// For each entry of `page`, the last change of its data or modification time, unless its objects do not answer.
+    pub data_change_times: Vec<Option<Timestamp>>,
 }
 
 /// Converts the reply of a leader or a mount of version 5.
@@ -157,7 +159,7 @@ impl From<TrashPage> for RemovalPage {
     fn from(page: TrashPage) -> Self {
         let entry_count = page.entries.len();
         let (causes, max_file_ids) = (vec![RemovalCause::Unknown; entry_count], vec![None; entry_count]);
-        Self { page, causes, max_file_ids, ..Self::default() }
+        Self { page, causes, max_file_ids, data_change_times: vec![None; entry_count], ..Self::default() }
     }
 }
 

@@ -111,7 +111,7 @@ pub(crate) fn list_trash(
         service_time: get_service_time(view, boot_time)?,
     };
     let (mut reply_bytes, mut unsealed_indexes, mut causes) = (0, Vec::new(), Vec::new());
-    let mut max_file_ids = Vec::new();
+    let (mut max_file_ids, mut data_change_times) = (Vec::new(), Vec::new());
     for ((_, file), checksum) in rows {
         if query.name_checksum.is_some_and(|expected| expected != checksum) {
             continue;
@@ -131,6 +131,8 @@ pub(crate) fn list_trash(
         let summary = get_file_summary(view, file)?;
         unsealed_indexes
             .extend(summary.as_ref().filter(|summary| !summary.is_exact).map(|_| page.entries.len()));
+        data_change_times
+            .push(summary.as_ref().filter(|summary| summary.is_exact).map(|summary| summary.change_time));
         page.entries.push(TrashEntry {
             file,
             kind: inode.get_kind(),
@@ -153,5 +155,8 @@ pub(crate) fn list_trash(
     };
     let (recovered_removal, lost_files) =
         (history.recovered_removal, history.list_lost_files(user, name_loss));
-    Ok((RemovalPage { page, causes, recovered_removal, lost_files, max_file_ids }, unsealed_indexes))
+    Ok((
+        RemovalPage { page, causes, recovered_removal, lost_files, max_file_ids, data_change_times },
+        unsealed_indexes,
+    ))
 }

@@ -68,9 +68,12 @@ fn judge_journals(
     if existed == Some(false) || is_earlier_removal || entry.is_some_and(|entry| entry.is_name_in_use) {
         return None;
     }
-    // Outside the removal of a tree, the process may have discarded the journal, and then changed the database.
+    // The process may have discarded the journal, and then changed the database. The times alone would miss that after a
+    // step of the clock.
+    let is_unchanged =
+        entry.zip(database_file.data_change_time).is_some_and(|(entry, time)| time < entry.removal_time);
     let is_one_removal = is_walked(journal) && is_walked(database_file);
-    build_verdict(index, existed.filter(|_| entry.is_some() && is_one_removal))
+    build_verdict(index, existed.filter(|_| is_unchanged && is_one_removal))
 }
 
 /// Replaces the selection of journals with at most one for each name, and returns the verdicts on those. The first

@@ -244,6 +244,7 @@ mod tests {
                 removal,
                 content,
                 max_file_id: None,
+                data_change_time: None,
                 age: Duration::ZERO,
                 listing_time: Instant::now(),
             });

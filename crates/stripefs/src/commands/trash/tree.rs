@@ -12,7 +12,7 @@ use anyhow::Result;
 use futures::{StreamExt, stream};
 use rustix::fs::{Mode, OFlags};
 use stripefs_cli_common::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileAccess, Location};
-use stripefs_layout::FileId;
+use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::metadata::{FileKind, LostFile, Name, Removal, TrashEntry, TrashQuery};
 
 /// Leaves room for a name below `PATH_MAX`.
@@ -93,6 +93,7 @@ pub struct RemovedFile {
     pub content: Content,
     /// The highest file ID at the removal, if the cluster has recorded it.
     pub max_file_id: Option<FileId>,
+    pub data_change_time: Option<Timestamp>,
     /// Comes from the leader's service time, which no step of a wall clock changes.
     pub age: Duration,
     pub listing_time: Instant,
@@ -124,16 +125,18 @@ pub async fn list_files(
     loop {
         let reply = access.list_removals(&directory.location, query).await?;
         let (page, listing_time) = (reply.page, Instant::now());
-        let kept_files = page.entries.into_iter().zip(reply.causes).zip(reply.max_file_ids).map(
-            |((entry, cause), max_file_id)| {
-                (Removal { cause, service_time: entry.service_time }, Content::Kept(entry), max_file_id)
-            },
-        );
-        let lost_files = reply.lost_files.into_iter().map(|file| (file.removal, Content::Lost(file), None));
-        files.extend(kept_files.chain(lost_files).map(|(removal, content, max_file_id)| {
+        let build_file = |removal: Removal, content, (max_file_id, data_change_time)| {
             let age = page.service_time.saturating_sub(removal.service_time);
-            RemovedFile { parent, removal, content, max_file_id, age, listing_time }
-        }));
+            RemovedFile { parent, removal, content, max_file_id, data_change_time, age, listing_time }
+        };
+        let details = reply.max_file_ids.into_iter().zip(reply.data_change_times);
+        files.extend(page.entries.into_iter().zip(reply.causes).zip(details).map(
+            |((entry, cause), details)| {
+                build_file(Removal { cause, service_time: entry.service_time }, Content::Kept(entry), details)
+            },
+        ));
+        let lost_files = reply.lost_files.into_iter();
+        files.extend(lost_files.map(|file| build_file(file.removal, Content::Lost(file), (None, None))));
         (query.after, recovered_removal) = (page.next, recovered_removal.or(reply.recovered_removal));
         if page.next.is_none() {
             files.sort_by_key(|file| {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use stripefs_layout::FileId;
+use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::metadata::{FileKind, Removal, RemovalCause, Remover, TrashEntry};
 
 use super::*;
@@ -17,6 +17,7 @@ struct Model {
     max_file_id: u64,
     database: Option<FileId>,
     journal: Option<FileId>,
+    database_change_time: Timestamp,
     /// The earliest removal first.
     removed_files: Vec<RemovedFile>,
     /// The journal that each removed database needs.
@@ -29,6 +30,11 @@ impl Model {
         FileId(self.max_file_id)
     }
 
+    /// Each removal takes a second, and the other steps happen between those.
+    fn get_time(&self, nanoseconds: u32) -> Timestamp {
+        Timestamp { seconds: self.removed_files.len() as i64, nanoseconds }
+    }
+
     fn record_removal(&mut self, file: FileId, name: &str, cause: RemovalCause) {
         let service_time = Duration::from_secs(self.removed_files.len() as u64);
         let entry = TrashEntry {
@@ -37,7 +43,7 @@ impl Model {
             kind: FileKind::Regular,
             uid: 0,
             size: 1,
-            removal_time: Default::default(),
+            removal_time: self.get_time(1),
             service_time,
             is_name_in_use: false,
         };
@@ -46,6 +52,7 @@ impl Model {
             removal: Removal { cause, service_time },
             content: Content::Kept(entry),
             max_file_id: Some(FileId(self.max_file_id)),
+            data_change_time: Some(self.database_change_time),
             age: Duration::ZERO,
             listing_time: Instant::now(),
         });
@@ -74,7 +81,7 @@ impl Model {
         let cause = build_cause(0);
         let journal_cause =
             build_cause(if generator.random_bool(0.8) { Remover::CLOSED_DATABASE_FLAG } else { 0 });
-        match (generator.random_range(0..9), self.database) {
+        match (generator.random_range(0..10), self.database) {
             (0..3, None) => {
                 // SQLite removes a journal that it finds beside an empty database.
                 self.database = Some(self.allocate_file());
@@ -92,6 +99,12 @@ impl Model {
             (6, _) => {
                 self.remove_database(cause);
                 self.remove_journal(journal_name, journal_cause);
+            }
+            // The journal is discarded, and the database overwritten with a backup.
+            (9, Some(_)) => {
+                let journal = self.remove_journal(journal_name, journal_cause);
+                self.required_journals.retain(|_, required| Some(*required) != journal);
+                self.database_change_time = self.get_time(0);
             }
             (step, database) => {
                 let journal = self.remove_journal(journal_name, journal_cause);
