@@ -23,11 +23,12 @@ use stripefs_protocol::timing::{
 use stripefs_protocol::{Call, OpenPermit};
 use stripefs_rpc::{Lane, MetadataClient, Transport};
 use stripefs_runtime::Runtime;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use crate::activity::{Account, Meter};
 use crate::background_call::run_in_background;
 use crate::cache::Cache;
+use crate::call_window::CallWindow;
 use crate::clock::ClockEstimate;
 use crate::handover::Handover;
 use crate::job::JobTransport;
@@ -43,9 +44,6 @@ use crate::{Error, Result, SessionOptions, WaitPolicy};
 
 /// The metadata service keeps a bounded number of results above a client's watermark.
 const MAX_REQUEST_NUMBER_SPAN: u64 = 2048;
-
-/// The calls that an overloaded leader has refused are repeated this many at a time, however many wait.
-const MAX_REPEATED_CALL_COUNT: usize = 4;
 
 /// The request numbers under one client ID.
 struct RequestSeries {
@@ -88,7 +86,7 @@ pub(crate) struct Context {
     /// The [`BootTime`] of the metadata service's last successful reply.
     last_reply_time: AtomicU64,
     outage_probes: Rounds<(), Error>,
-    repeated_calls: Semaphore,
+    pub(crate) call_window: CallWindow,
     next_warning_time: Mutex<BootTime>,
 }
 
@@ -129,7 +127,7 @@ impl Context {
             servers: Mutex::default(),
             last_reply_time: AtomicU64::new(0),
             outage_probes: Rounds::default(),
-            repeated_calls: Semaphore::new(MAX_REPEATED_CALL_COUNT),
+            call_window: CallWindow::default(),
             next_warning_time: Mutex::default(),
         }
     }
@@ -380,14 +378,12 @@ impl Context {
         let (mut retry, start_time) = (self.start_retry(), self.runtime.get_boot_time());
         let mut is_overloaded = false;
         loop {
-            let answer = async {
-                let _permit =
-                    if is_overloaded { Box::pin(self.repeated_calls.acquire()).await.ok() } else { None };
+            let answer = self.call_window.run_call(&self.runtime, is_overloaded, async {
                 match &mut change {
                     Some(change) => Box::pin(self.send_attempts(&mut call, change, &retry)).await,
                     None => self.call_metadata_once(call.clone(), None).await,
                 }
-            };
+            });
             let result = tokio::select! {
                 biased;
                 result = answer => result,

@@ -39,6 +39,7 @@ mod administration;
 mod archive;
 mod background_call;
 mod cache;
+mod call_window;
 mod client;
 mod clock;
 mod context;

@@ -15,6 +15,9 @@ pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(1000);
 pub const MAX_ELECTION_TIMEOUT: Duration = Duration::from_millis(500);
 /// A poll shows no sign of life for this long. After that `SILENCE_TIMEOUT` applies to it.
 pub const POLL_QUIET_DURATION: Duration = Duration::from_millis(1250);
+
+/// The leader refuses a request that has not started by then, so no backlog outlasts its cause by more than this.
+pub const MAX_LEADER_QUEUE_TIME: Duration = STALL_LIMIT.checked_div(2).unwrap();
 /// How long after it is sent or extended a write attempt can still get a version.
 pub const WRITE_ATTEMPT_LIFETIME: Duration = Duration::from_secs(4);
 /// The interval at which a waiting client extends an attempt's deadline. The rest of the lifetime is left for that to arrive.

@@ -42,7 +42,6 @@ fn load_subsides_after_all_mounts_restart() {
 }
 
 #[test]
-#[should_panic(expected = "the overload has spread")]
 fn a_leader_with_twice_its_load_keeps_its_throughput_and_recovers() {
     assert_overload_is_survived(LoadScenario::LeaderOverload);
 }

@@ -150,6 +150,7 @@ impl<'a> Poller<'a> {
         jobs.inspect(|jobs| context.apply_allotments(jobs, reply.allotments));
         context.record_cluster_version(reply.cluster_version);
         context.metadata.record_membership_digest(reply.membership_digest);
+        context.call_window.record_backlog(reply.waiting_client_count);
         self.needs_new_phase = !reply.has_timed_out;
         self.apply_renewal(reply.renewal, send_time, lease_start, SESSION_POLL_INTERVAL).await;
         // A change waits for the acknowledgement of its recall.

@@ -84,7 +84,7 @@ pub(super) struct Leader {
     point_reads: PointReads,
     proposal_credits: Arc<CreditPool>,
     bulk_credits: Arc<CreditPool>,
-    request_queue: RequestQueue,
+    pub(super) request_queue: RequestQueue,
     pub reports: Mutex<ReportTable>,
     pub jobs: Mutex<JobTable>,
     /// The credential names that were revoked when the term began.

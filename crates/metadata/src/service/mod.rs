@@ -301,6 +301,7 @@ impl Service for MetadataService {
                 && let Some(Ok(leader)) = &*replica.leader.lock()
             {
                 leader.controller.record_backlog();
+                replica.request_queue.record_wait(&peer);
             }
             match credit {
                 // Its client has given up or repeats it on another connection.

@@ -90,6 +90,7 @@ impl Leader {
             has_timed_out,
             cluster_version: self.controller.get_cluster_version(),
             membership_digest: self.membership_digest.load(Ordering::Relaxed),
+            waiting_client_count: self.request_queue.count_waiting_clients(),
         })
     }
 

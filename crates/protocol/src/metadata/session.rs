@@ -140,6 +140,8 @@ pub struct PollReply {
     pub cluster_version: ClusterVersion,
     /// Changes with the replies to [`ListMetadataAddresses`] and `ListRevokedNames`.
     pub membership_digest: u64,
+    /// The clients whose requests have recently waited in the leader's queue.
+    pub waiting_client_count: u32,
 }
 
 /// Ends the hold of the session's [`PollSession`], or of its next one.
