@@ -320,7 +320,7 @@ impl Reconciler {
                 let leaves_slow_server = cluster.is_on_slow_server(primary.target)
                     && !plan.members.contains(&MemberChoice::Existing(primary.id));
                 if failures.needs_other_primary || leaves_slow_server {
-                    reports.remedies.record_remedy(step.now);
+                    reports.remedies.record_remedy(step.now, leaves_slow_server);
                     reports.demoted_server = Some(cluster.get_server_id(primary.target));
                 }
                 tracker.is_reconfiguring = true;

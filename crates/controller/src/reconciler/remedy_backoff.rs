@@ -21,6 +21,7 @@ const SLOW_SUCCESSOR_TOLERANCE: Duration = Duration::from_secs(30);
 pub(super) struct RemedyBackoff {
     /// Of the last role swap, or replacement of a slow server.
     remedy_time: Option<BootTime>,
+    has_left_slow_server: bool,
     /// The reports about the primary since then, and the time of the last.
     report_count: u32,
     report_time: BootTime,
@@ -37,8 +38,9 @@ impl RemedyBackoff {
         self.report_count = self.report_count.saturating_add(1);
     }
 
-    pub fn record_remedy(&mut self, time: BootTime) {
-        (self.remedy_time, self.report_count) = (Some(time), 0);
+    pub fn record_remedy(&mut self, time: BootTime, leaves_slow_server: bool) {
+        (self.remedy_time, self.has_left_slow_server, self.report_count) =
+            (Some(time), leaves_slow_server, 0);
     }
 
     pub fn get_next_swap_time(&self) -> BootTime {
@@ -51,8 +53,9 @@ impl RemedyBackoff {
 
     /// Call while the primary's server is slow. Returns the time from which it is to be replaced.
     pub fn schedule_slow_replacement(&mut self, now: BootTime) -> BootTime {
-        // A server that becomes slow just after a move probably has the object's own clients to blame.
-        if now >= self.tolerance_end && self.remedy_time.is_some_and(|time| now - time < STALL_LIMIT) {
+        // Slowness that has followed the object to another server probably comes from its own clients.
+        let is_recent = self.remedy_time.is_some_and(|time| now - time < STALL_LIMIT);
+        if now >= self.tolerance_end && self.has_left_slow_server && is_recent {
             self.tolerance_end = now + SLOW_SUCCESSOR_TOLERANCE;
         }
         self.tolerance_end

@@ -93,3 +93,23 @@ async fn a_primary_that_the_handshakes_of_its_new_clients_slow_down_stays() {
     }
     assert_eq!(primaries.len(), 2, "primaries = {primaries:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_successor_of_an_unreachable_primary_is_replaced() {
+    let cluster = Cluster::start_sized(60, Default::default(), |_, _| {}).await;
+    let (client, link) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    *link.silent_address.lock() = Some(fetch_object(&client, &file).await.replicas[0].location.address);
+    file.write_at(0, create_data(2, UNIT)).await.unwrap();
+    *link.silent_address.lock() = None;
+
+    let successor = fetch_object(&client, &file).await.replicas[0].server;
+    cluster.server_links[successor.0 as usize].set_interceptor(|_| Fault::Delay(Duration::from_millis(200)));
+    let end_time = Instant::now() + STALL_LIMIT;
+    while fetch_object(&client, &file).await.replicas[0].server == successor {
+        assert!(Instant::now() < end_time, "server {successor} is still the primary");
+        file.write_at(0, create_data(3, UNIT)).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
