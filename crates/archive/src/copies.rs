@@ -51,7 +51,26 @@ impl Archive {
         }
         let (sizes, mirrored_sizes) =
             (self.list_object_sizes(copy).await?, mirror.list_object_sizes(copy).await?);
-        Ok(sizes.iter().any(|(key, size)| mirrored_sizes.get(key) != Some(size)))
+        if sizes.iter().any(|(key, size)| mirrored_sizes.get(key) != Some(size)) {
+            return Ok(true);
+        }
+        // A listing can be incomplete, so only a read shows that this archive lacks a chunk too.
+        let reader = match self.open_copy(copy).await {
+            Err(error @ ArchiveError::Unavailable(_)) => return Err(error),
+            Err(_) => return Ok(false),
+            Ok(reader) => reader,
+        };
+        for chunk in reader.list_chunks(0..u64::MAX).filter(|chunk| !sizes.contains_key(&chunk.key)) {
+            let length = chunk.get_content_length();
+            if mirrored_sizes.get(&chunk.key) != Some(&get_stored_length(length)) {
+                match self.read_content(&chunk, length - 1..length).await {
+                    Err(error @ ArchiveError::Unavailable(_)) => return Err(error),
+                    Err(_) => {}
+                    Ok(_) => return Ok(true),
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Checks the manifest, and that every chunk exists with its size. It reads no chunk.

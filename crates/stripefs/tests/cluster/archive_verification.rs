@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use stripefs_local::NodeName;
-use stripefs_local::s3_server::S3Server;
+use stripefs_local::s3_server::{S3Faults, S3Server};
 
 use crate::fixture::{CommandRunner, TestCluster, assert_contains, wait_until};
 use crate::workload::{MIB, assert_content};
@@ -123,6 +123,8 @@ fn a_mirror_in_glacier_is_accepted_only_with_all_chunks() {
     );
     new.set_cold_suffix(Some("/manifest"));
     let configure = format!("tier configure {}", new.format_arguments());
+    assert_contains(&cluster.run_failing_command(&configure), "lacks copy");
+    old.set_faults(S3Faults { has_empty_listings: true, ..S3Faults::default() });
     assert_contains(&cluster.run_failing_command(&configure), "lacks copy");
     copy_bucket();
     cluster.run_command(&configure);
