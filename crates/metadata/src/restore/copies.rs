@@ -16,6 +16,8 @@ use stripefs_runtime::Runtime;
 use super::{EvidenceRow, Restore, StagedState};
 
 const CONCURRENT_READ_COUNT: usize = 32;
+/// Uploads end out of order, and failed or replaced ones leave gaps between the IDs.
+const NEWEST_COPY_COUNT: u64 = 64;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ListingError {
@@ -32,6 +34,17 @@ fn find_archived_file(view: &dyn View, copy: ArchiveCopyId) -> Result<Option<Fil
     Ok(record
         .filter(|record| record.archive.upload.is_none_or(|upload| upload.copy.id != copy))
         .map(|_| file))
+}
+
+/// Returns whether the backup has a complete copy with a higher ID than `copy`.
+fn has_later_copy(view: &dyn View, mut copy: ArchiveCopyId) -> Result<bool, StoreError> {
+    while let Some((later_copy, _)) = ARCHIVE_COPIES.scan_rows(view, &(), Some(&copy), 1)?.pop() {
+        if find_archived_file(view, later_copy)?.is_some() {
+            return Ok(true);
+        }
+        copy = later_copy;
+    }
+    Ok(false)
 }
 
 /// Returns the bytes of data in the first `length` bytes of the copy.
@@ -113,20 +126,31 @@ async fn check_unlisted_copies(
         let rows = ARCHIVE_COPIES.scan_rows_between(view, &after, range.end(), COPIES_PER_GROUP as usize)?;
         let Some(&(last, _)) = rows.last() else { return Ok(()) };
         after = last;
-        let unlisted_copies = Vec::from_iter(
-            rows.into_iter().map(|(copy, _)| copy).filter(|copy| !listed_copies.contains(copy)),
-        );
-        let check_copy = async |copy| match archive.open_copy(copy).await {
-            Err(ArchiveError::Missing { .. }) => Ok(()),
-            Err(error @ ArchiveError::Unavailable(_)) => Err(error),
-            _ => Err(ArchiveError::Unavailable(format!("its listing omits copy {copy}, which exists"))),
-        };
-        stream::iter(unlisted_copies)
-            .map(check_copy)
-            .buffered(CONCURRENT_READ_COUNT)
-            .try_collect::<()>()
-            .await?;
+        let copies = rows.into_iter().map(|(copy, _)| copy);
+        check_absence(archive, copies.filter(|copy| !listed_copies.contains(copy)).collect()).await?;
     }
+}
+
+/// Fails if the listing lags. It then omits the newest copies, whose IDs are near the last known one.
+async fn check_newest_copies(
+    archive: &Archive,
+    last_backup_copy: ArchiveCopyId,
+    last_listed_copies: &BTreeSet<ArchiveCopyId>,
+) -> Result<(), ArchiveError> {
+    let last_id = last_listed_copies.last().map_or(last_backup_copy, |&copy| copy.max(last_backup_copy)).0;
+    let ids = last_id.saturating_sub(NEWEST_COPY_COUNT)..=last_id.saturating_add(NEWEST_COPY_COUNT);
+    let copies =
+        ids.map(ArchiveCopyId).filter(|copy| *copy > last_backup_copy && !last_listed_copies.contains(copy));
+    check_absence(archive, copies.collect()).await
+}
+
+async fn check_absence(archive: &Archive, unlisted_copies: Vec<ArchiveCopyId>) -> Result<(), ArchiveError> {
+    let check_copy = async |copy| match archive.open_copy(copy).await {
+        Err(ArchiveError::Missing { .. }) => Ok(()),
+        Err(error @ ArchiveError::Unavailable(_)) => Err(error),
+        _ => Err(ArchiveError::Unavailable(format!("its listing omits copy {copy}, which exists"))),
+    };
+    stream::iter(unlisted_copies).map(check_copy).buffered(CONCURRENT_READ_COUNT).try_collect().await
 }
 
 /// Returns the last copy that may be a file's newest, and has no known file. Such a copy is never deleted.
@@ -197,13 +221,17 @@ impl<S: StagedState> Restore<S> {
         let may_have_replaced_copies = !is_recorded_location
             || self.get_tier()?.map(|tier| tier.revision) != backup_revision
             || !stripefs_controller_state::get_cluster_version(&*self.state.get_view())?.is_current();
-        let mut first_unchecked_copy = ArchiveCopyId::default();
+        let last_backup_copy = ArchiveCounters::load(&*self.state.get_view())?.last_copy;
+        let (mut first_unchecked_copy, mut last_listed_copies) = (ArchiveCopyId::default(), BTreeSet::new());
         for group in archive.list_groups().await? {
             let (view, listed_copies) = (self.state.get_view(), archive.list_copies(group).await?);
             if let Some(&last_copy) = listed_copies.iter().max() {
                 check_unlisted_copies(&*view, archive, first_unchecked_copy..=last_copy, &listed_copies)
                     .await?;
                 first_unchecked_copy = first_unchecked_copy.max(ArchiveCopyId(last_copy.0.saturating_add(1)));
+                last_listed_copies.extend(&listed_copies);
+                last_listed_copies = last_listed_copies
+                    .split_off(&ArchiveCopyId(last_copy.0.saturating_sub(NEWEST_COPY_COUNT)));
             }
             let reads =
                 stream::iter(listed_copies).map(|id| describe_copy(&*view, archive, id, &report_warning));
@@ -218,6 +246,14 @@ impl<S: StagedState> Restore<S> {
             &[],
         )
         .await?;
+        check_newest_copies(archive, last_backup_copy, &last_listed_copies).await?;
+        let last_listed_copy = last_listed_copies.last().copied().unwrap_or_default();
+        if !is_recorded_location && has_later_copy(&*self.state.get_view(), last_listed_copy)? {
+            report_warning(
+                "the tier lacks the backup's newest copy, like a mirror that is older; its files may be outdated".into(),
+            );
+            self.omit_tier();
+        }
         Ok(self)
     }
 

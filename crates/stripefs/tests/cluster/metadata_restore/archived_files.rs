@@ -405,15 +405,44 @@ fn restore_from_mirror_with_replaced_copy(move_tier: impl FnOnce(&TestCluster)) 
 }
 
 #[test]
+fn a_mirror_that_is_older_than_the_backup_proves_no_file_unchanged_or_deleted() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    model.create_file(cluster, "rewritten", "-c 1", MIB);
+    cluster.release_files("mnt/0/rewritten");
+    copy_tree(&cluster.get_tier_directory(), &cluster.get_directory().join("mirror"));
+    model.create_file(cluster, "later", "-c 1", MIB);
+    cluster.release_files("mnt/0/later");
+    cluster.run_command("metadata backup backups");
+    model.write_range(cluster, "rewritten", 1, MIB);
+    cluster.release_files("mnt/0/rewritten");
+    cluster.wait_for_deletions();
+    let report = cluster.restore_metadata("backups --tier mirror", 0..2, 3);
+    assert_eq!(model.find_entry(&report, "rewritten")["state"], "outdated");
+    assert_ne!(model.find_entry(&report, "later")["state"], "deleted");
+}
+
+#[test]
 fn a_listing_that_omits_a_copy_deletes_no_file() {
+    restore_with_empty_listing(false);
+}
+
+#[test]
+fn a_listing_that_omits_a_copy_newer_than_the_backup_deletes_no_file() {
+    restore_with_empty_listing(true);
+}
+
+fn restore_with_empty_listing(is_copy_newer: bool) {
     use stripefs_local::s3_server::{S3Faults, S3Server};
 
     let (cluster, mut model, server) = (&TestCluster::start(2, 1), Model::default(), S3Server::start());
     cluster.run_command(&format!("tier configure {}", server.format_arguments()));
     model.create_file(cluster, "file", "-c 1", MIB);
+    cluster.run_command("metadata backup backups");
     cluster.release_files("mnt/0/file");
     cluster.wait_for_deletions();
-    cluster.run_command("metadata backup backups");
+    if !is_copy_newer {
+        cluster.run_command("metadata backup backups");
+    }
     cluster.prepare_restore(0..2);
     let arguments = format!("backups --tier {}", server.format_arguments().replace(" --", " --tier-"));
     server.set_faults(S3Faults { has_empty_listings: true, ..S3Faults::default() });
