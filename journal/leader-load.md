@@ -54,10 +54,10 @@ and five mounts wrote small files that five others verified.
 
 In the run with 64%, the machine's CPUs waited 56 s for the host's, against 0.6 and 8.6 s. The peaks are single seconds, and do not show what the queue costs.
 
-**Missed: cheap queries.** With an empty directory, reading a request costs about as much as answering it, and the queue cannot save that. In one run each on a busy machine,
+**Cheap queries.** With an empty directory, reading a request costs about as much as answering it, and the queue cannot save that. In one run each on a busy machine,
 the old leader completed 17,700 of 28,000 listings a second, and the new one 9,700 of 34,000, without a recovery in the next 8 s. The mounts' slowest calls took 22 and 25 s.
 The simulator [shows the same](bugs/overloaded_leader_gets_more_requests.md), and there the queue lowers the throughput. Only the senders can remove that load. A fixed limit on a client's
-queries would slow one client with many threads, and a limit that starts with the leader's backlog was not built.
+queries would slow one client with many threads, so the limit starts with the leader's backlog, and depends on the number of waiting clients.
 
 ## The first write of a shared file
 

@@ -12,6 +12,12 @@ queries have taken over 8 s, and heartbeats fail.
 3. Once the leader seems silent, each waiting call is also sent through a follower: 3,255 a second.
 4. The mounts' page leases fall back to a subscription at each object: up to 16,600 a second.
 
-**Fix.** Open. A client now repeats four refused calls at a time, and the run still fails. A limit on each client's calls in flight, from which polls are exempt, would bound steps 1 to 3. It has not been tried.
+**Fix.** The reply to each poll has the number of clients whose requests have waited, and those share a window of 256 calls. Repeating four refused calls at a time had not sufficed,
+because the first refusal comes after 2.5 s. A flag with a fixed window of four was rejected: it would throttle a single client with many threads. A call keeps its share for at most
+2.5 s, so calls that wait for each other cannot deadlock.
 
-**Test.** `a_leader_with_twice_its_load_keeps_its_throughput_and_recovers` is an expected failure.
+The leader now answers 1,345 to 1,354 queries a second in the overload, against a peak of 1,405 to 1,447 (seeds 1 to 5). The slowest call takes 4.1 s, which is the time to work off the excess.
+
+**Cost.** During a backlog, a client's calls wait behind its own slow ones for up to 2.5 s each. Clients of 0.5.0, and those without a session, get no window until a refusal.
+
+**Test.** `a_leader_with_twice_its_load_keeps_its_throughput_and_recovers`.

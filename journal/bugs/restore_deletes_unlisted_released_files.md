@@ -8,8 +8,10 @@
 
 **Fix.** The HTTP client fails both replies, which also protects `tier extract`. The restore requests the manifest of each copy of the backup that the listing lacks, and fails if it exists.
 
-**What remains.** A well-formed listing that lags can still omit a copy that is newer than the backup, since nothing else names that.
+A well-formed listing that lags omits the newest copies. Their IDs are consecutive, so the restore also requests the 64 IDs on each side of the last known one.
 
-**Tests.** `an_incomplete_listing_with_status_200_fails`, `a_listing_that_omits_a_copy_deletes_no_file`.
+**What remains.** A listing that omits only other copies that are newer than the backup, since nothing names those. Requesting every ID since the backup has no end, because a restore leaves a gap.
 
-**Cost.** Four requests for each copy that was deleted since the backup. A service without `ListObjectsV2` fails each listing of over one page.
+**Tests.** `an_incomplete_listing_with_status_200_fails`, `a_listing_that_omits_a_copy_deletes_no_file`, `a_listing_that_omits_a_copy_newer_than_the_backup_deletes_no_file`.
+
+**Cost.** Four requests for each copy that was deleted since the backup, and for up to 128 others. A service without `ListObjectsV2` fails each listing of over one page.

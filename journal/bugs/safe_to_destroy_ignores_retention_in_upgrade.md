@@ -7,6 +7,8 @@ It did so in 3 of 3 runs with a leader of 0.5.0, and in 3 of 3 with the command 
 
 **Cause.** The command takes the old leader's `InvalidRequest` for an answer that nothing is retained. The check exists only in the command, so a new leader cannot stop an old command.
 
-**Fix.** None was tried. With an old leader, the command could refuse, as `fsck --repair` does. The upgrade steps of the changelog name both cases.
+**Fix.** Under an old leader, the command refuses each server that is down or stores replicas that no file refers to. The command of 0.5.0 cannot be changed, so the upgrade steps name it.
 
-**Test.** The expected failure `safe_to_destroy_ignores_retention_in_upgrade`, for the old leader.
+**Cost.** A lost server can be removed only with `--force` until the metadata replicas are upgraded.
+
+**Test.** `a_previous_leader_approves_no_server_that_a_restore_may_have_lacked`.

@@ -1,4 +1,4 @@
-# A primary that becomes slow just after a role swap stalls writes (open)
+# A primary that becomes slow just after a role swap stalls writes
 
 **Found by** an independent tester (a model). 0.5.0 does not have it.
 
@@ -6,6 +6,8 @@
 
 **Cause.** [Such a primary stays for 30 s](new_primaries_seem_slow_in_turn.md), also for a single client. That rule was kept, because the stall that it prevents needs no fault.
 
-**Not tried.** Apply it only while many clients report the primary. Their reports must then arrive before the quarantine, which needs a run with hundreds of machines.
+**Fix.** The rule applies only if the predecessor was slow too. After a role swap, the object's own load costs one more move.
 
-**Test.** None yet.
+**What remains.** Two servers that really become slow within 5 s. Telling them from a busy object needs the clients' reports before the quarantine, and a run with hundreds of machines.
+
+**Tests.** `a_slow_successor_of_an_unreachable_primary_is_replaced`, and the expected failure `a_slow_successor_of_a_slow_primary_is_replaced`.

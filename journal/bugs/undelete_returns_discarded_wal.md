@@ -10,6 +10,7 @@
 
 **Cost.** After `rm db-wal db`, `undelete db` fails and names the journal.
 
-**What remains,** by the source: a process that does all of this while it lists the directory. The database's modification time would decide that, but the trash's listing lacks it.
+That left a process that does all of this while it lists the directory. So the listing now has the time of each file's last change of data, which must precede the journal's removal.
+The modification time would not do, because `cp -p` sets it back. The walk is still required, since the clock can step.
 
-**Test.** `undelete_of_a_database_returns_its_journal_or_names_it`.
+**Tests.** `undelete_of_a_database_returns_its_journal_or_names_it`, `undelete_returns_a_walked_journal_only_if_its_database_has_not_changed_since`, and the model in `trash/journals/tests.rs`.
