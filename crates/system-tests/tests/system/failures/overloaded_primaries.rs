@@ -104,11 +104,27 @@ async fn a_slow_successor_of_an_unreachable_primary_is_replaced() {
     file.write_at(0, create_data(2, UNIT)).await.unwrap();
     *link.silent_address.lock() = None;
 
-    let successor = fetch_object(&client, &file).await.replicas[0].server;
-    cluster.server_links[successor.0 as usize].set_interceptor(|_| Fault::Delay(Duration::from_millis(200)));
+    slow_down_primary_until_replaced(&cluster, &client, &file).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is still the primary")]
+async fn a_slow_successor_of_a_slow_primary_is_replaced() {
+    let cluster = Cluster::start_sized(60, Default::default(), |_, _| {}).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    let first_replacement = slow_down_primary_until_replaced(&cluster, &client, &file);
+    timeout(STALL_LIMIT - Duration::from_secs(1), first_replacement).await.unwrap();
+    slow_down_primary_until_replaced(&cluster, &client, &file).await;
+}
+
+async fn slow_down_primary_until_replaced(cluster: &Cluster, client: &Client, file: &File) {
+    let primary = fetch_object(client, file).await.replicas[0].server;
+    cluster.server_links[primary.0 as usize].set_interceptor(|_| Fault::Delay(Duration::from_millis(200)));
     let end_time = Instant::now() + STALL_LIMIT;
-    while fetch_object(&client, &file).await.replicas[0].server == successor {
-        assert!(Instant::now() < end_time, "server {successor} is still the primary");
+    while fetch_object(client, file).await.replicas[0].server == primary {
+        assert!(Instant::now() < end_time, "server {primary} is still the primary");
         file.write_at(0, create_data(3, UNIT)).await.unwrap();
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
