@@ -1,6 +1,6 @@
 //! Finds the archive tier for a restore of the metadata.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use stripefs_archive::{Archive, BackupDirectory, open_tier};
 use stripefs_metadata::restore::Restore;
 use stripefs_protocol::archive::{TierConfiguration, TierIdentity, TierLocation};
@@ -41,16 +41,13 @@ pub(super) fn load_backup_tier(
     Ok(tier)
 }
 
-/// Returns the configuration that the storage servers know as `last_used`.
+/// Returns the configuration that the storage servers know as `moved_tier`, or without that the backup's.
 fn select_tier(
     backup_tier: Option<TierConfiguration>,
-    last_used: Option<TierIdentity>,
+    moved_tier: Option<TierIdentity>,
     options: &RestoreOptions,
 ) -> Result<Option<TierConfiguration>> {
-    let backup_revision = backup_tier.as_ref().map(|tier| tier.revision);
-    let Some(last_used) = last_used.filter(|tier| Some(tier.revision) > backup_revision) else {
-        return Ok(backup_tier);
-    };
+    let Some(last_used) = moved_tier else { return Ok(backup_tier) };
     let unknown_location = TierLocation::Directory { path: UNKNOWN_TIER_PATH.into() };
     let backup_location = backup_tier.as_ref().map(|tier| &tier.location);
     let mut candidates = options.tier.iter().chain(backup_location).chain([&options.source]);
@@ -115,7 +112,17 @@ pub(super) async fn restore_tier(
         restore.omit_tier();
     }
     let backup_revision = backup_tier.as_ref().map(|tier| tier.revision);
-    let mut tier = select_tier(backup_tier, last_used, options)?;
+    let moved_tier = last_used.filter(|tier| Some(tier.revision) > backup_revision);
+    let backup_checksum = backup_tier.as_ref().map(|tier| tier.location.compute_checksum());
+    let recorded_checksum = moved_tier.map(|tier| tier.location_checksum).or(backup_checksum);
+    if let Some(given) = options.tier.as_ref().filter(|_| !options.is_tier_lost) {
+        ensure!(
+            backup_checksum != Some(given.compute_checksum()) || backup_checksum == recorded_checksum,
+            "the archive tier has left {given} since this backup; name its new location with --tier, or add \
+             --lost-tier if that is lost"
+        );
+    }
+    let mut tier = select_tier(backup_tier, moved_tier, options)?;
     if let (None, Some(location)) = (&tier, &options.tier) {
         let describe_failure = || {
             format!("no tier is recorded in the backup or on a disk, and --tier {location} cannot be used")
@@ -144,10 +151,10 @@ pub(super) async fn restore_tier(
     }
     // This machine may have a directory tier at another path than the storage servers.
     let location = options.tier.as_ref().unwrap_or(&tier.location);
+    let is_recorded = recorded_checksum.is_none_or(|recorded| recorded == location.compute_checksum());
     let list_copies = async {
         let archive = Archive::new(open_tier(location)?, tier.archive);
         let print_warning = |warning| print_diagnostic(format_args!("stripefs: {warning}"));
-        let is_recorded = location.compute_checksum() == tier.location.compute_checksum();
         anyhow::Ok(restore.list_copies(runtime, &archive, backup_revision, is_recorded, print_warning).await?)
     };
     list_copies.await.with_context(|| {

@@ -422,6 +422,22 @@ fn a_mirror_that_is_older_than_the_backup_proves_no_file_unchanged_or_deleted() 
 }
 
 #[test]
+fn the_former_location_of_the_tier_is_refused() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    model.create_file(cluster, "file", "-c 1", MIB);
+    cluster.run_command("metadata backup backups");
+    copy_tree(&cluster.get_tier_directory(), &cluster.get_directory().join("mirror"));
+    cluster.run_command("tier configure mirror");
+    cluster.release_files("mnt/0/file");
+    cluster.wait_for_deletions();
+    (0..2).for_each(|server| wait_for_labels(cluster, server, 2));
+    cluster.prepare_restore(0..2);
+    let command = format!("metadata restore backups --tier {}", cluster.get_tier_directory().display());
+    assert_contains(&cluster.run_failing_command(&command), "name its new location");
+    model.verify_files(cluster, &cluster.restore_metadata("backups --tier mirror", 0..2, 0));
+}
+
+#[test]
 fn a_listing_that_omits_a_copy_deletes_no_file() {
     restore_with_empty_listing(false);
 }

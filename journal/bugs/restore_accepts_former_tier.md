@@ -1,0 +1,14 @@
+# A metadata restore accepted the tier's former location
+
+**Found by** an independent tester (a model).
+
+**Symptom.** After a move of the tier, `metadata restore --tier OLD` exited with 0. A file that was released after the move counted as deleted, and a rewritten one had its old content.
+
+**Cause.** A location whose checksum differed from the disks' was taken for another path of the new tier, even if it was the backup's.
+
+**Fix.** The restore refuses that location without `--lost-tier`. Accepting it and doubting the released files was tried first. The disks then recorded the old location, so a repeated
+restore with the new one left files that gave `EIO`.
+
+**Cost.** If the new location is lost, the files that the old one still has are listed as `damaged`.
+
+**Test.** `the_former_location_of_the_tier_is_refused`.
