@@ -208,9 +208,20 @@ fn undelete_omits_a_journal_that_was_removed_while_its_directory_was_open() {
     let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
     run_shell(&directory, "mkdir run; echo data | tee run/db run/db-journal >/dev/null");
     let _handle = File::open(directory.get_path(0, "run")).unwrap();
+    let database = File::open(directory.get_path(0, "run/db")).unwrap();
     fs::remove_file(directory.get_path(0, "run/db-journal")).unwrap();
+    drop(database);
     fs::remove_dir_all(directory.get_path(0, "run")).unwrap();
     cluster.run_command(&format!("undelete {root}/run"));
+    assert_eq!(list_names(&directory, "run"), ["db"]);
+}
+
+#[test]
+fn undelete_names_a_journal_that_was_removed_before_its_tree() {
+    let directory = SharedDirectory::create();
+    let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
+    run_shell(&directory, "mkdir run; echo data | tee run/db run/db-wal >/dev/null; rm -r run/db-wal run");
+    assert_contains(&cluster.run_failing_command(&format!("undelete {root}/run")), "db-wal: not recovered");
     assert_eq!(list_names(&directory, "run"), ["db"]);
 }
 

@@ -62,10 +62,10 @@ fn judge_journals(
     let index = earlier.into_iter().max_by_key(get_time)?;
     let (journal, entry) = (&tree.files[index], tree.files[index].get_entry());
     let existed = existed_at_removal(database_file, journal);
-    let is_commit =
-        may_be_commit(journal) && !is_walked(journal) && !removals.have_same_remover(index, database);
-    let is_earlier_removal = !is_selected[index] && (is_commit || removals.precedes_walk[index]);
-    if existed == Some(false) || is_earlier_removal || entry.is_some_and(|entry| entry.is_name_in_use) {
+    let is_earlier_removal = removals.precedes_walk[index]
+        || (!is_walked(journal) && !removals.have_same_remover(index, database));
+    let is_commit = !is_selected[index] && may_be_commit(journal) && is_earlier_removal;
+    if existed == Some(false) || is_commit || entry.is_some_and(|entry| entry.is_name_in_use) {
         return None;
     }
     // The process may have discarded the journal, and then changed the database. The times alone would miss that after a
