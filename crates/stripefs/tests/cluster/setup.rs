@@ -281,6 +281,16 @@ fn a_revoked_list_includes_the_name_with_its_text() {
     assert_eq!(Vec::from_iter(output.lines().filter_map(|line| line.strip_prefix("revoked: "))), ["ops2"]);
 }
 
+#[test]
+#[should_panic(expected = "the separate revocations are undone")]
+fn the_undo_of_a_name_with_a_comma_keeps_separate_revocations() {
+    let machines = Machines::start();
+    machines.run_command("credential revoke --name a,b");
+    machines.run_command("credential revoke a b");
+    let output = machines.run_command("credential revoke --undo a,b");
+    assert!(output.contains("revoked: a\n"), "the separate revocations are undone");
+}
+
 /// A file system that is unmounted when it is dropped.
 struct Disk(PathBuf);
 

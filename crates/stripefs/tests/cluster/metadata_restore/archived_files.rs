@@ -422,6 +422,23 @@ fn a_mirror_that_is_older_than_the_backup_proves_no_file_unchanged_or_deleted() 
 }
 
 #[test]
+#[should_panic(expected = "deleted file")]
+fn a_mirror_that_lacks_only_copies_newer_than_the_backup_proves_no_file_deleted() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    model.create_file(cluster, "first", "-c 1", MIB);
+    cluster.release_files("mnt/0/first");
+    model.create_file(cluster, "second", "-c 1", MIB);
+    cluster.run_command("metadata backup backups");
+    copy_tree(&cluster.get_tier_directory(), &cluster.get_directory().join("mirror"));
+    cluster.release_files("mnt/0/second");
+    cluster.wait_for_deletions();
+    cluster.prepare_restore(0..2);
+    let output = cluster.build_command("metadata restore backups --tier mirror").output().unwrap();
+    let report = String::from_utf8(output.stdout).unwrap();
+    assert!(!report.contains("deleted file"), "{report}");
+}
+
+#[test]
 fn the_former_location_of_the_tier_is_refused() {
     let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
     model.create_file(cluster, "file", "-c 1", MIB);
