@@ -28,7 +28,7 @@ A script in the guest printed the kernel stack of each thread that waited in FUS
 
 That last test failed in three of three later runs on 6.1 and two of two on 6.12, where it had passed before. The host's load average was 90 to 300 on 32 cores. In the four runs whose log was kept,
 the supervisor replaced workers for their silence, once at least 11 times in 11 s. With a readable handle and an ended lease it waits only 300 ms, also for a new worker's first heartbeat.
-Whether a new worker was only slow or was blocked was not traced, and no fix was tried. So the release of those locks is still unconfirmed on 6.1.
+Whether a new worker was only slow or was blocked was not traced. [Slow successors now stay](bugs/slow_workers_are_replaced_forever.md), but this test was not repeated. So the release of those locks is still unconfirmed on 6.1.
 
 QEMU opened `/dev/kvm`, but that guest printed nothing in 40 s. An emulated one booted and ran a job of 17 s within 42 s.
 

@@ -161,13 +161,22 @@ struct Watchdog {
     heartbeat_count: u64,
     /// Counted in ticks, so that a pause of both processes does not count.
     silence: Duration,
+    /// In ticks too. A replacement starts it, and each further silence restarts it.
+    grace_period: Duration,
 }
 
 impl Watchdog {
     fn new(runtime: Runtime, can_resend: bool) -> Self {
         let mut ticks = tokio::time::interval(WORKER_HEARTBEAT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self { runtime, can_resend, ticks, heartbeat_count: 0, silence: Duration::ZERO }
+        Self {
+            runtime,
+            can_resend,
+            ticks,
+            heartbeat_count: 0,
+            silence: Duration::ZERO,
+            grace_period: Duration::ZERO,
+        }
     }
 
     /// Counts one tick, and returns whether the worker must be replaced.
@@ -178,11 +187,18 @@ impl Watchdog {
         self.silence = if has_heartbeat { Duration::ZERO } else { self.silence + WORKER_HEARTBEAT_INTERVAL };
         let may_be_stale = header.readable_handle_count.load(Ordering::SeqCst) > 0
             && self.runtime.get_boot_time().0 >= header.lease_deadline.load(Ordering::SeqCst);
+        self.grace_period = self.grace_period.saturating_sub(WORKER_HEARTBEAT_INTERVAL);
+        let is_stuck = || self.silence >= BUSY_SILENCE_TIMEOUT || !is_runnable();
+        // If a successor lacks CPU time too, so would the next one, and none would answer. The cleaner drops the pages.
+        let is_urgent =
+            may_be_stale && self.silence >= MIN_SILENCE && (self.grace_period.is_zero() || is_stuck());
         // Without resending, a kill fails the calls in flight. Only a wrong answer is worse.
-        may_be_stale && self.silence >= MIN_SILENCE
-            || self.can_resend
-                && self.silence >= WORKER_SILENCE_TIMEOUT
-                && (self.silence >= BUSY_SILENCE_TIMEOUT || !is_runnable())
+        let is_replaced =
+            is_urgent || self.can_resend && self.silence >= WORKER_SILENCE_TIMEOUT && is_stuck();
+        if is_replaced || !self.grace_period.is_zero() && self.silence >= MIN_SILENCE {
+            self.grace_period = STABLE_RUN_TIME;
+        }
+        is_replaced
     }
 
     /// Returns the worker's next message. Dropping the call loses none.
@@ -381,5 +397,24 @@ mod tests {
         assert_eq!(measure_silence(&memory, true), BUSY_SILENCE_TIMEOUT);
         memory.get_header().readable_handle_count.store(1, Ordering::SeqCst);
         assert_eq!(measure_silence(&memory, true), MIN_SILENCE);
+    }
+
+    #[tokio::test]
+    async fn a_slow_successor_of_a_silent_worker_stays_until_the_heartbeats_were_regular() {
+        let memory = SharedMemory::create().unwrap();
+        memory.get_header().readable_handle_count.store(1, Ordering::SeqCst);
+        let mut watchdog = Watchdog::new(Runtime::from_tokio(tokio::runtime::Handle::current()), true);
+        let mut measure_silence = |regular_duration: Duration, is_runnable| {
+            for _ in 0..=regular_duration.as_millis() / WORKER_HEARTBEAT_INTERVAL.as_millis() {
+                memory.get_header().heartbeat_count.fetch_add(1, Ordering::SeqCst);
+                assert!(!watchdog.check_heartbeat(&memory, || is_runnable));
+            }
+            while !watchdog.check_heartbeat(&memory, || is_runnable) {}
+            watchdog.silence
+        };
+        assert_eq!(measure_silence(Duration::ZERO, true), MIN_SILENCE);
+        assert_eq!(measure_silence(Duration::ZERO, true), BUSY_SILENCE_TIMEOUT);
+        assert_eq!(measure_silence(Duration::ZERO, false), MIN_SILENCE);
+        assert_eq!(measure_silence(STABLE_RUN_TIME, true), MIN_SILENCE);
     }
 }
