@@ -10,7 +10,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use stripefs_local::{NodeKind, NodeName};
 use stripefs_node::configuration::Configuration;
 
-use crate::fixture::{EXECUTABLE, expect_success, isolate_descriptors};
+use crate::fixture::{CommandRunner, EXECUTABLE, expect_success, isolate_descriptors};
 use crate::mappings::{assert_each_page_has, store_to_each_page};
 use crate::support::*;
 use crate::system_calls::*;
@@ -23,7 +23,7 @@ fn build_helper_command(name: &str) -> Command {
 }
 
 /// A child process would otherwise close its copies of the test's descriptors, and so wait for the mount.
-fn run_with_own_descriptors(test: impl Fn() + Sync) {
+pub fn run_with_own_descriptors(test: impl Fn() + Sync) {
     run_in_parallel(1, |_| {
         // SAFETY: this thread is new, and has no descriptors yet.
         unsafe { isolate_descriptors() };
@@ -111,6 +111,25 @@ fn umount_waits_for_deferred_pages() {
     });
     drop(mount);
     assert_each_page_has(&cluster.open_file(0, "file"), 2);
+}
+
+#[test]
+fn umount_needs_no_metadata_leader() {
+    let cluster = start_cluster(1);
+    let mount = ExtraMount::start(&cluster, "rw");
+    for node in cluster.list_nodes(NodeKind::Metadata).unwrap() {
+        cluster.run_command(&format!("cluster kill {node}"));
+    }
+    // The mount answers from its cache until its lease ends.
+    wait_until("a stat of the mount point waits", || {
+        let mut command = Command::new("timeout");
+        let status = command.args(["-s", "KILL", "1", "stat"]).arg(mount.get_path()).output().unwrap().status;
+        !status.success()
+    });
+    let mut helper = build_helper_command("umount.fuse.stripefs").arg(mount.get_path()).spawn().unwrap();
+    wait_until("the helper exits", || helper.try_wait().unwrap().is_some());
+    assert!(helper.wait().unwrap().success());
+    assert!(!stripefs_node::mount_table::is_mount_point(mount.get_path()).unwrap());
 }
 
 /// Gives this thread and its children a mount namespace with the kernel's control files of FUSE.

@@ -62,7 +62,8 @@ pub fn run_command() -> Result<u8> {
     if waits && clone.is_none() {
         wait_for_pages(&arguments.mount_point)?;
     }
-    let status = Command::new("/bin/umount").arg("-i").args(std::env::args_os().skip(1)).status();
+    // The calling umount(8) has resolved the path, and omits `-c`. Another resolution would wait for the cluster.
+    let status = Command::new("/bin/umount").args(["-i", "-c"]).args(std::env::args_os().skip(1)).status();
     let status = status.context("cannot run /bin/umount")?;
     if let Some(clone) = clone.filter(|_| status.success()) {
         wait_for_pages(format!("/proc/self/fd/{}", clone.as_raw_fd()).as_ref())?;
