@@ -1,13 +1,16 @@
-# A limited overwrite blocks another user's `fsync` (open)
+# A limited overwrite blocks another user's `fsync`
 
 **Found by.** An independent tester (a model).
 
 **Symptom.** While a write of one byte waited for its user's limit, another user's `fsync` of that file on the same mount took 13.5 s. A process on
 another mount waited as long for that user's `flock`.
 
-**Cause,** as read from the source. The write waits before its reply (`fuse/src/dispatch.rs`), while its caller holds the inode lock in shared mode.
+**Cause.** The write waits before its reply (`fuse/src/dispatch.rs`), while its caller holds the inode lock in shared mode.
 `fuse_fsync` takes that lock exclusively.
 
-**Open:** no fix attempted yet.
+**Fix.** No request of a write is free of that lock. So the write [proceeds once another user's thread is blocked](../job-limits.md#waits-under-the-kernels-locks)
+on its file, and its job keeps the debt. The reproducer's `fsync` takes about 1 s on an overloaded machine.
 
-**Test.** The expected-failure test `limited_overwrite_blocks_fsync`.
+**Test.** `a_limited_write_waits_before_its_effect_and_yields_the_lock_to_other_users`.
+
+**Cost.** That of the scans for blocked threads.

@@ -18,7 +18,7 @@ use stripefs_protocol::metadata::{
 use stripefs_runtime::Runtime;
 
 use crate::context::Context;
-use crate::job::{JobState, JobTable};
+use crate::job::{JobState, JobTable, LimitCharge};
 use crate::session::is_report_due;
 
 /// Bounds the memory between two reports.
@@ -83,7 +83,7 @@ impl Account {
         self.0.opener.get().unwrap_or(self).0.job.get().copied()
     }
 
-    pub(crate) fn get_job_state(&self) -> &JobState {
+    pub(crate) fn get_job_state(&self) -> &Arc<JobState> {
         let owner = JobOwner { uid: self.0.uid, job: self.get_job() };
         self.0.job_states[usize::from(owner.job.is_some())]
             .get_or_init(|| self.0.meter.upgrade().unwrap_or_default().jobs.get_state(owner))
@@ -94,10 +94,16 @@ impl Account {
         self.get_job_state().is_limited()
     }
 
-    pub(crate) async fn wait_for_limits(&self, runtime: &Runtime, size: u64) {
-        if self.is_limited() {
-            Box::pin(self.get_job_state().wait_for_limits(runtime, size)).await;
+    pub(crate) async fn wait_for_limits(
+        &self,
+        runtime: &Runtime,
+        size: u64,
+        exemption: impl Future<Output = ()>,
+    ) -> LimitCharge {
+        if !self.is_limited() {
+            return LimitCharge::default();
         }
+        Box::pin(self.get_job_state().wait_for_limits(runtime, size, exemption)).await
     }
 
     /// Attributes all calls that are not yet reported, and all later ones, to the Slurm job with the ID `job`.

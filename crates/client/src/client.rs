@@ -201,10 +201,15 @@ impl Client {
         Account::new(&self.context.meter, uid, None, None)
     }
 
-    /// Waits until the limits of `account` permit a call without file data.
+    /// Waits until the limits of `account` permit a call or `exemption` completes, and charges it with `size` bytes.
     #[doc(hidden)]
-    pub async fn wait_for_limits(&self, account: &Account) {
-        account.wait_for_limits(&self.context.runtime, 0).await;
+    pub async fn wait_for_limits(
+        &self,
+        account: &Account,
+        size: u64,
+        exemption: impl Future<Output = ()>,
+    ) -> crate::LimitCharge {
+        account.wait_for_limits(&self.context.runtime, size, exemption).await
     }
 
     /// Returns the state of flow control, for monitoring.

@@ -269,11 +269,10 @@ impl File {
         self.0.tracer.runtime.get_boot_time()
     }
 
-    /// Charges a completed call of `size` bytes, and waits until the limits of its job and its user permit its return.
-    /// It then holds nothing that another client could need.
+    /// Returns the account whose limits a mount applies to this handle's transfers.
     #[doc(hidden)]
-    pub async fn wait_for_limits(&self, size: u64) {
-        self.0.account.wait_for_limits(&self.0.tracer.runtime, size).await;
+    pub fn get_account(&self) -> &Account {
+        &self.0.account
     }
 
     async fn complete_transfer(
@@ -284,7 +283,10 @@ impl File {
     ) {
         record(&self.0.account, length, self.get_time() - start_time);
         if self.0.applies_limits {
-            self.wait_for_limits(length as u64).await;
+            self.0
+                .account
+                .wait_for_limits(&self.0.tracer.runtime, length as u64, std::future::pending())
+                .await;
         }
     }
 

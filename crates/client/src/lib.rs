@@ -75,7 +75,7 @@ pub use client::Client;
 pub use error::{Error, MAX_APPEND_SIZE, Result};
 pub use file::File;
 pub use file_system::FileSystem;
-pub use job::find_slurm_job;
+pub use job::{LimitCharge, find_slurm_job};
 pub use open_file::LockRequest;
 #[doc(hidden)]
 pub use open_file::{PageAge, PageOrigin};

@@ -10,7 +10,6 @@ use rustc_hash::FxHashMap;
 use stripefs_client::{Account, Client, find_slurm_job};
 
 use crate::inspection::Thread;
-use crate::request::Caller;
 
 /// A thread's job is looked up again after this time, because its ID may have been reused.
 const ACCOUNT_LIFETIME: Duration = Duration::from_secs(10);
@@ -118,17 +117,6 @@ impl Accounting {
         drop(shard);
         _ = self.job_lookups.try_send((thread_id, account.clone()));
         account
-    }
-
-    /// Precedes a call on a name or a directory. No other client waits for those, unlike for a close, a sync or an unlock.
-    pub(crate) async fn wait_for_limits(&self, caller: &Caller) {
-        let account = self.get_account(caller.thread_id, caller.uid);
-        // A recall can wait for the calls of this process on its own mount.
-        let is_own_call =
-            || caller.get_thread().find_main_thread().is_some_and(|main| main.0 == std::process::id());
-        if account.is_limited() && !is_own_call() {
-            self.client.wait_for_limits(&account).await;
-        }
     }
 
     /// Returns the values for [`Self::end_request`]. Open files count their own reads and writes.

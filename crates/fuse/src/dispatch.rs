@@ -79,11 +79,11 @@ macro_rules! run {
     }};
 }
 
-/// Like `run`, for a request that counts toward its caller's limit on calls.
+/// Like `run`, for a request in `$directory` that counts toward its caller's limit on calls.
 macro_rules! run_limited {
-    ($self:ident, $request:ident, $reply:expr, |$file_system:ident, $caller:pat_param| $body:expr) => {
+    ($self:ident, $request:ident, $directory:expr, $reply:expr, |$file_system:ident, $caller:pat_param| $body:expr) => {
         run!($self, $request, $reply, |$file_system, caller| {
-            $file_system.accounting.wait_for_limits(caller).await;
+            $file_system.wait_for_call_limit(caller, $directory).await;
             let $caller = caller;
             $body
         })
@@ -104,7 +104,7 @@ impl Dispatcher {
         reply: ReplyEntry,
     ) {
         let name = copy_name(name);
-        run_limited!(self, request, reply, |file_system, caller| {
+        run_limited!(self, request, to_file_id(parent), reply, |file_system, caller| {
             let user = caller.get_user();
             let result =
                 file_system.client.create_entry(&user, to_file_id(parent), &name, mode, new_file).await;
@@ -168,7 +168,7 @@ impl Filesystem for Dispatcher {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = copy_name(name);
-        run_limited!(self, request, reply, |file_system, caller| file_system.look_up_name(caller, to_file_id(parent), &name).await);
+        run_limited!(self, request, to_file_id(parent), reply, |file_system, caller| file_system.look_up_name(caller, to_file_id(parent), &name).await);
     }
 
     fn getattr(&self, request: &Request, node: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
@@ -226,14 +226,14 @@ impl Filesystem for Dispatcher {
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
-        run_limited!(self, request, reply, |file_system, caller| {
+        run_limited!(self, request, to_file_id(parent), reply, |file_system, caller| {
             file_system.remove_entry(caller, to_file_id(parent), &name, false).await
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
-        run_limited!(self, request, reply, |file_system, caller| {
+        run_limited!(self, request, to_file_id(parent), reply, |file_system, caller| {
             file_system.remove_entry(caller, to_file_id(parent), &name, true).await
         });
     }
@@ -243,7 +243,7 @@ impl Filesystem for Dispatcher {
         new_name: &OsStr, flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
     ) {
         let (old_name, new_name) = (copy_name(old_name), copy_name(new_name));
-        run_limited!(self, request, reply, |file_system, caller| {
+        run_limited!(self, request, to_file_id(old_parent), reply, |file_system, caller| {
             let (old, new) = ((to_file_id(old_parent), &*old_name), (to_file_id(new_parent), &*new_name));
             file_system.rename(caller, old, new, flags).await
         });
@@ -251,7 +251,7 @@ impl Filesystem for Dispatcher {
 
     fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = copy_name(name);
-        run_limited!(self, request, reply, |file_system, caller| {
+        run_limited!(self, request, to_file_id(parent), reply, |file_system, caller| {
             file_system.create_link(caller, to_file_id(node), to_file_id(parent), &name).await
         });
     }
@@ -268,7 +268,7 @@ impl Filesystem for Dispatcher {
         clears_privileges: bool, _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
         let (parent, name) = (to_file_id(parent), copy_name(name));
-        run_limited!(self, request, reply, |file_system, caller| {
+        run_limited!(self, request, parent, reply, |file_system, caller| {
             let _record = file_system.record_unowned_handle(FileHandle(caller.request_id));
             file_system.create_file(caller, parent, &name, to_creation_mode(mode, umask), flags, clears_privileges).await
         });
@@ -345,13 +345,13 @@ impl Filesystem for Dispatcher {
     }
 
     fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        run_limited!(self, request, reply, |file_system, caller| {
+        run_limited!(self, request, to_file_id(node), reply, |file_system, caller| {
             Ok(NewHandle { handle: file_system.open_directory(caller, to_file_id(node)).await?, keeps_pages: false })
         });
     }
 
-    fn readdir(&self, request: &Request, _: INodeNo, handle: FileHandle, after: u64, reply: ReplyDirectory) {
-        run_limited!(self, request, reply, |file_system, caller| file_system.read_directory(caller, handle, after).await);
+    fn readdir(&self, request: &Request, node: INodeNo, handle: FileHandle, after: u64, reply: ReplyDirectory) {
+        run_limited!(self, request, to_file_id(node), reply, |file_system, caller| file_system.read_directory(caller, handle, after).await);
     }
 
     fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
@@ -473,7 +473,6 @@ impl Filesystem for Dispatcher {
             let length =
                 file_system.copy_range(caller, (source, source_offset), (destination, destination_offset), length).await?;
             file_system.clear_new_privileges(caller, destination, false).await?;
-            file_system.wait_for_limits(destination, 2 * length).await;
             Ok(length)
         });
     }

@@ -1,5 +1,6 @@
 //! The files and directories that the kernel has open.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use fuser::{Errno, FileHandle, OpenAccMode};
@@ -70,6 +71,8 @@ pub(crate) struct OpenFile {
     pub(crate) usage: HandleUse,
     /// `execve` has opened it, so it has no descriptor, and only the kernel reads it.
     pub(crate) is_executed: bool,
+    /// An earlier worker has opened it for a thread that is gone, so its next transfer supplies the job.
+    pub(crate) lacks_opener: AtomicBool,
     pub(crate) transfers: TransferHistory,
     pub(crate) aborted_write: OnceLock<Record<RequestRecord>>,
     pub(crate) position: Arc<RingPosition>,

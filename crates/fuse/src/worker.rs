@@ -20,7 +20,7 @@ use crate::dispatch::Dispatcher;
 use crate::inspection::Thread;
 use crate::kernel_inode::{Connection, Context, SecretDirectory};
 use crate::lock_waits::LockWait;
-use crate::operations::FileSystem;
+use crate::operations::{BlockedThreadScanner, FileSystem};
 use crate::request::RequestRunner;
 use crate::request_buffers::RequestBuffers;
 use crate::{MountError, MountOptions};
@@ -93,7 +93,9 @@ impl Worker {
         );
         let context =
             Context { client: client.clone(), store: store.clone(), connection: Arc::new(connection) };
-        let file_system = Arc::new(FileSystem::new(context, cluster_id, accounting.clone(), options));
+        let scanner = BlockedThreadScanner::start(devices.device_number)?;
+        let file_system =
+            Arc::new(FileSystem::new(context, cluster_id, accounting.clone(), scanner, options));
         let thread_count = config.n_threads.unwrap_or(1);
         let runner = Arc::new(RequestRunner::new(client.clone(), accounting, thread_count));
         let buffers = RequestBuffers::new(thread_count, store.clone());

@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from clients_support import USER_ID, start_process
-from local_cluster import KIB, write_file
+from local_cluster import write_file
 from mount_support import BINARY_PATH
 
 OTHER_USER_ID = USER_ID + 1
@@ -24,14 +24,6 @@ def create_user_directory(cluster, user_id):
     paths = [f"{mount}/{user_id}" for mount in cluster.mounts[:2]]
     os.mkdir(paths[0])
     os.chown(paths[0], user_id, user_id)
-    return paths
-
-
-def create_shared_file(cluster, name, content=b""):
-    """Return the paths of a new file with mode 0666 on both mounts."""
-    paths = [f"{mount}/{name}" for mount in cluster.mounts[:2]]
-    write_file(paths[0], content)
-    os.chmod(paths[0], 0o666)
     return paths
 
 
@@ -55,20 +47,6 @@ def run_script(user_id, directory, script, timeout=120):
             text=True,
             check=False,
         )
-
-
-def measure_seconds(function, *arguments):
-    start_time = time.monotonic()
-    function(*arguments)
-    return round(time.monotonic() - start_time, 1)
-
-
-def exhaust_rate_limit(directory):
-    """Write a file, after which the caller's next read or write waits 15 s under a limit of 64 KiB/s."""
-    with open(f"{directory}/earlier-output", "wb", buffering=0) as file:
-        file.write(b"header")
-        time.sleep(2.5)  # A limit takes effect within 2 s.
-        file.write(bytes(15 * 64 * KIB))  # This fits into one request of any kernel.
 
 
 def create_deep_directory(parent_path, depth, name, chain_count=16):

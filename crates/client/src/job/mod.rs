@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 pub use slurm::find_slurm_job;
+pub use state::LimitCharge;
 pub(crate) use state::{JobRecord, JobState};
 use stripefs_flow::Flow;
 use stripefs_handover::{Store, StoreError};
@@ -51,18 +52,25 @@ impl JobTable {
             let owner = totals.owner;
             let activity_time =
                 if totals.statistics == Default::default() { BootTime::default() } else { now };
-            let state = JobState::new(totals, Some(record), activity_time, self.job_activated.clone());
+            let user = self.get_user_state(owner);
+            let state = JobState::new(totals, Some(record), activity_time, self.job_activated.clone(), user);
             self.states.lock().insert(owner, Arc::new(state));
         }
         Ok(())
     }
 
+    /// Returns `None` if `owner` has no job.
+    fn get_user_state(&self, owner: JobOwner) -> Option<Arc<JobState>> {
+        owner.job.map(|_| self.get_state(JobOwner { job: None, ..owner }))
+    }
+
     pub(crate) fn get_state(&self, owner: JobOwner) -> Arc<JobState> {
+        let user = self.get_user_state(owner);
         let create_state = || {
             let series = self.next_series.fetch_add(1, Ordering::Relaxed);
             let totals = JobRecord { owner, series, statistics: Default::default() };
             let record = owner.job.and(self.store.get()).map(|store| store.insert(&totals));
-            Arc::new(JobState::new(totals, record, BootTime::default(), self.job_activated.clone()))
+            Arc::new(JobState::new(totals, record, BootTime::default(), self.job_activated.clone(), user))
         };
         self.states.lock().entry(owner).or_insert_with(create_state).clone()
     }

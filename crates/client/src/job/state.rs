@@ -1,10 +1,12 @@
 //! The token buckets and the counters of one user's job on this client.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use stripefs_flow::TokenBucket;
@@ -21,6 +23,9 @@ use crate::slow_calls::Wait;
 const BURST_DURATION: Duration = Duration::from_millis(250);
 /// The first waiting call notices a new rate within this time.
 const RATE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The indexes of the limiters.
+const BYTES: usize = 0;
+const CALLS: usize = 1;
 
 /// Of the bytes or of the calls.
 #[derive(Default)]
@@ -31,6 +36,39 @@ struct Limiter {
     /// Since the last report.
     used_amount: u64,
     empty_time: Duration,
+    /// Since the job was last idle.
+    charged_amount: u64,
+}
+
+impl Limiter {
+    fn charge_amount(&mut self, amount: u64, now: BootTime) {
+        if self.rate > 0 && amount > 0 {
+            self.bucket.charge_bytes(amount, self.rate, now, BURST_DURATION);
+            self.used_amount += amount;
+            self.charged_amount += amount;
+        }
+    }
+
+    /// Returns the unpaid part of the charges since the last call. The bucket keeps it.
+    fn take_new_debt(&mut self, now: BootTime) -> u64 {
+        let debt = (self.bucket.get_ready_time() - now).as_secs_f64() * self.rate as f64;
+        std::mem::take(&mut self.charged_amount).min(debt as u64)
+    }
+}
+
+/// Names the state that a transfer's bytes were charged to, if any.
+#[derive(Default)]
+#[doc(hidden)]
+pub struct LimitCharge(Option<Arc<JobState>>);
+
+impl LimitCharge {
+    /// Follows a transfer that was `size` bytes shorter than its charge.
+    pub fn refund_bytes(self, size: u64) {
+        let Some(state) = self.0 else { return };
+        let limiter = &mut state.counters.lock().limiters[BYTES];
+        limiter.bucket.refund_bytes(size, limiter.rate);
+        limiter.used_amount = limiter.used_amount.saturating_sub(size);
+    }
 }
 
 /// The statistics of one series, which a successor continues.
@@ -67,6 +105,9 @@ impl Counters {
 
 pub(crate) struct JobState {
     owner: JobOwner,
+    /// Of a job, the state of its user's calls outside of jobs. It applies the user's limits from one job to the next.
+    user: Option<Arc<JobState>>,
+    has_allotment: AtomicBool,
     share: RwLock<Option<JobShare>>,
     is_limited: AtomicBool,
     /// It has made a call since the last report.
@@ -75,8 +116,8 @@ pub(crate) struct JobState {
     is_idle: AtomicBool,
     activated: Arc<Notify>,
     counters: Mutex<Counters>,
-    /// Only the holder polls the buckets.
-    queue: tokio::sync::Mutex<()>,
+    /// Only the holder polls that limiter's bucket.
+    queues: [tokio::sync::Mutex<()>; 2],
 }
 
 impl JobState {
@@ -85,20 +126,38 @@ impl JobState {
         record: Option<Record<JobRecord>>,
         activity_time: BootTime,
         activated: Arc<Notify>,
+        user: Option<Arc<JobState>>,
     ) -> Self {
-        let (share, is_limited, is_active, queue) = Default::default();
+        let (has_allotment, share, is_limited, is_active, queues) = Default::default();
         let (owner, (limiters, report_time, reported_term)) = (totals.owner, Default::default());
         let counters =
             Mutex::new(Counters { limiters, totals, record, activity_time, report_time, reported_term });
-        Self { owner, share, is_limited, is_active, is_idle: true.into(), activated, counters, queue }
+        let is_idle = true.into();
+        Self {
+            owner,
+            user,
+            has_allotment,
+            share,
+            is_limited,
+            is_active,
+            is_idle,
+            activated,
+            counters,
+            queues,
+        }
     }
 
     pub(super) fn get_share(&self) -> Option<JobShare> {
         *self.share.read()
     }
 
-    pub(crate) fn is_limited(&self) -> bool {
-        self.is_limited.load(Relaxed)
+    /// Returns the state whose limits apply. A new job lacks its own until its first report is answered.
+    fn get_charged_state(self: &Arc<Self>) -> &Arc<Self> {
+        self.user.as_ref().filter(|_| !self.has_allotment.load(SeqCst)).unwrap_or(self)
+    }
+
+    pub(crate) fn is_limited(self: &Arc<Self>) -> bool {
+        self.get_charged_state().is_limited.load(Relaxed)
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -118,34 +177,59 @@ impl JobState {
         self.mark_active();
     }
 
-    /// Waits until the limits permit a call, and charges it with `size` bytes.
-    pub(crate) async fn wait_for_limits(&self, runtime: &Runtime, size: u64) {
+    /// Waits until the limits permit a call or `exemption` completes, and charges the call with `size` bytes in either case.
+    pub(crate) async fn wait_for_limits(
+        self: &Arc<Self>,
+        runtime: &Runtime,
+        size: u64,
+        exemption: impl Future<Output = ()>,
+    ) -> LimitCharge {
         let (_wait, start_time) = (Wait::begin(DelayCause::Queue), runtime.get_boot_time());
-        let _turn = self.queue.lock().await;
-        while let Some(delay) = self.charge_call(size, start_time, runtime.get_boot_time()) {
+        let (state, exemption) = (self.get_charged_state(), pin!(exemption));
+        let exemption = exemption.shared();
+        for (index, amount) in [(CALLS, 1), (BYTES, size)].into_iter().filter(|(_, amount)| *amount > 0) {
+            let wait = async {
+                // A job that starts or resumes waits for the debt of its user's earlier jobs.
+                if let Some(user) = &state.user
+                    && state.counters.lock().limiters[index].charged_amount == 0
+                {
+                    user.wait_for_tokens(runtime, index, 0).await;
+                }
+                state.wait_for_tokens(runtime, index, amount).await;
+            };
+            tokio::select! {
+                biased;
+                () = wait => {}
+                () = exemption.clone() => state.counters.lock().limiters[index].charge_amount(amount, runtime.get_boot_time()),
+            }
+        }
+        let duration = runtime.get_boot_time() - start_time;
+        self.counters.lock().change_statistics(|statistics| statistics.throttled_time += duration);
+        LimitCharge(Some(state.clone()))
+    }
+
+    /// Waits until the limiter at `index` has no debt, and charges it with `amount`.
+    async fn wait_for_tokens(&self, runtime: &Runtime, index: usize, amount: u64) {
+        if self.counters.lock().limiters[index].rate == 0 {
+            return;
+        }
+        let _turn = self.queues[index].lock().await;
+        while let Some(delay) = self.try_charge_amount(index, amount, runtime.get_boot_time()) {
             self.mark_active();
             runtime.sleep(delay).await;
         }
     }
 
-    /// Returns the time until the next attempt if a bucket is empty.
-    fn charge_call(&self, size: u64, start_time: BootTime, now: BootTime) -> Option<Duration> {
-        let mut counters = self.counters.lock();
-        let limiters = &mut counters.limiters;
-        let amounts = [size, 1];
-        for (limiter, amount) in limiters.iter_mut().zip(amounts) {
-            let delay = (limiter.bucket.get_ready_time() - now).min(RATE_POLL_INTERVAL);
-            if amount > 0 && !delay.is_zero() {
-                limiter.empty_time += delay;
-                return Some(delay);
-            }
+    /// Returns the time until the next attempt if the bucket is empty.
+    fn try_charge_amount(&self, index: usize, amount: u64, now: BootTime) -> Option<Duration> {
+        let limiter = &mut self.counters.lock().limiters[index];
+        let delay = (limiter.bucket.get_ready_time() - now).min(RATE_POLL_INTERVAL);
+        if delay.is_zero() {
+            limiter.charge_amount(amount, now);
+            return None;
         }
-        for (limiter, amount) in limiters.iter_mut().zip(amounts).filter(|(limiter, _)| limiter.rate > 0) {
-            limiter.bucket.charge_bytes(amount, limiter.rate, now, BURST_DURATION);
-            limiter.used_amount += amount;
-        }
-        counters.change_statistics(|statistics| statistics.throttled_time += now - start_time);
-        None
+        limiter.empty_time += delay;
+        Some(delay)
     }
 
     /// Returns `None` if the leader of `term` lacks nothing.
@@ -153,6 +237,12 @@ impl JobState {
         let counters = &mut *self.counters.lock();
         let is_active = self.is_active.swap(false, SeqCst);
         let was_idle = self.is_idle.swap(!is_active, SeqCst);
+        if let Some(user) = self.user.as_ref().filter(|_| !is_active) {
+            // The job may have ended without paying for its last calls.
+            for (own, shared) in counters.limiters.iter_mut().zip(&mut user.counters.lock().limiters) {
+                shared.charge_amount(own.take_new_debt(now), now);
+            }
+        }
         if is_active {
             (counters.activity_time, counters.reported_term) = (now, None);
         } else if self.owner.job.is_none()
@@ -200,5 +290,6 @@ impl JobState {
         }
         *self.share.write() = share;
         self.is_limited.store(rates != [0; 2], Relaxed);
+        self.has_allotment.store(true, SeqCst);
     }
 }

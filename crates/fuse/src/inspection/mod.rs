@@ -4,6 +4,7 @@
 //! is `None` unless it is certain, and the caller of this module then refuses what could go wrong.
 
 mod attribute_call;
+mod blocked_threads;
 mod buffers;
 mod descriptor_scan;
 mod lock_call;
@@ -25,6 +26,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
 use stripefs_client::FileId;
 
 pub(crate) use self::attribute_call::AttributeCall;
+pub(crate) use self::blocked_threads::{BlockedThread, list_blocked_threads};
 pub(crate) use self::buffers::REQUEST_PAGE_COUNT;
 pub(crate) use self::descriptor_scan::AsynchronousInterfaces;
 use self::descriptor_scan::{find_interfaces, inspect_rings};
@@ -117,6 +119,10 @@ impl Thread {
 
     pub(crate) fn list_supplementary_groups(self, request_uid: u32) -> Option<Vec<u32>> {
         ThreadStatus::read(self)?.list_supplementary_groups(request_uid)
+    }
+
+    pub(crate) fn find_file_system_uid(self) -> Option<u32> {
+        ThreadStatus::read(self)?.find_file_system_uid()
     }
 
     /// Returns whether a pending signal ends the process as soon as the thread leaves the kernel.

@@ -30,6 +30,15 @@ impl ThreadStatus {
         self.get_field("State").chars().next()
     }
 
+    /// Returns the number of the thread's current sleep, if its state is `D`.
+    pub(super) fn find_uninterruptible_sleep(&self) -> Option<u64> {
+        (self.find_state()? == 'D').then(|| self.get_field("voluntary_ctxt_switches").parse().ok())?
+    }
+
+    pub(super) fn find_file_system_uid(&self) -> Option<u32> {
+        self.list_ids("Uid").get(3).copied()
+    }
+
     pub(super) fn find_process_id(&self) -> Option<i32> {
         self.get_field("Tgid").parse().ok()
     }

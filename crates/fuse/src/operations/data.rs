@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use fuser::{Errno, FallocateFlags, FileHandle, Whence, WriteFlags};
 use futures::TryFutureExt;
 use stripefs_client::{ByteChain, Bytes, Journal};
+use tokio::time::timeout;
 
 use super::append::{Placement, find_placement, try_ambiguous_write};
 use super::{FileSystem, Result};
@@ -21,6 +22,8 @@ use crate::ring_position::POSITION_QUERY_OFFSET;
 const COPY_CHUNK_SIZE: u64 = 32 << 20;
 /// A longer call returns a short count, because it holds the inode lock and delays each refresh of the attributes.
 const MAX_COPY_DURATION: Duration = Duration::from_secs(1);
+/// The same holds for a copy's wait for its limits. The kernel then copies by writes, which delay no refresh.
+const COPY_LIMIT_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub(crate) struct WriteRequest {
     pub(crate) handle: FileHandle,
@@ -86,12 +89,14 @@ impl FileSystem {
         }
         let transfer = open_file.describe_transfer(Direction::Read, offset, length as u64);
         let location = self.locate_transfer(caller, &open_file, transfer, is_direct).await?;
+        let charge = self.wait_for_read_limits(caller, &open_file, length as u64).await;
         open_file
             .inode
             .wait_for_deferred_pages(location.offset..location.offset.saturating_add(length as u64))
             .await;
-        let data = read_known_bytes(&open_file.file, location.offset, length).await.map_err(to_errno)?;
-        open_file.file.wait_for_limits(data.len() as u64).await;
+        let result = read_known_bytes(&open_file.file, location.offset, length).await;
+        charge.refund_bytes((length - result.as_ref().map_or(0, ByteChain::len)) as u64);
+        let data = result.map_err(to_errno)?;
         if !data.is_empty() {
             open_file.inode.prepare_read_reply(location.offset + data.len() as u64).await?;
             open_file.inode.invalidate_stale_pages(location.offset, &data).await;
@@ -117,12 +122,8 @@ impl FileSystem {
         );
         let lacks_capability = flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         self.clear_privileges(caller, &open_file, lacks_capability).await?;
-        // `write` outlives these waits, because no recall may wait for a lock call behind them.
-        let finish_write = async || {
-            self.clear_privileges(caller, &open_file, lacks_capability).await?;
-            file.wait_for_limits(length).await;
-            Ok(())
-        };
+        // `write` outlives this wait, because no recall may wait for a lock call behind it.
+        let finish_write = async || self.clear_privileges(caller, &open_file, lacks_capability).await;
         let transfer = open_file.describe_transfer(Direction::Write, offset, length);
         let mut placement = find_placement(caller, transfer, &mut write, appends, is_direct).await?;
         match Journal::is_repeated_append(file.get_id()) {
@@ -134,6 +135,7 @@ impl FileSystem {
             if open_file.usage != HandleUse::Append {
                 write.record_unannounced_append();
             }
+            self.wait_for_write_limits(caller, &open_file, length).await;
             let append = Box::pin(file.append_data(data).map_err(to_errno));
             let start = inode.run_change(ChangeExtent::Append, append).await?;
             write.complete_write(start..start + length).await;
@@ -141,12 +143,15 @@ impl FileSystem {
         }
         let location = self.locate_transfer(caller, &open_file, transfer, is_direct).await?;
         let start = location.offset;
+        if start == offset && placement == Placement::AtOffset {
+            // Until this record, appends would wait with the write for its limits.
+            write.record_positional_write();
+        }
+        self.wait_for_write_limits(caller, &open_file, length).await;
         let write_data = async {
-            if start != offset {
+            if start != offset || placement == Placement::AtOffset {
                 file.write_at(start, data).await.map_err(to_errno)?;
-            } else if placement == Placement::AtOffset
-                || !Box::pin(try_ambiguous_write(file, offset, &data)).await?
-            {
+            } else if !Box::pin(try_ambiguous_write(file, offset, &data)).await? {
                 write.record_positional_write();
                 file.write_at(offset, data).await.map_err(to_errno)?;
             }
@@ -156,13 +161,6 @@ impl FileSystem {
         write.complete_write(start..start + length).await;
         location.complete_transfer(&open_file, length).await?;
         finish_write().await
-    }
-
-    /// Follows a program's copy of `size` bytes. A write-back is never delayed, because a recall can wait for it.
-    pub(crate) async fn wait_for_limits(&self, handle: FileHandle, size: u64) {
-        if let Ok(open_file) = self.files.get(handle) {
-            open_file.file.wait_for_limits(size).await;
-        }
     }
 
     /// Every write is durable when it returns, so this only waits until other mounts have dropped the pages that
@@ -265,11 +263,12 @@ impl FileSystem {
         while copied_length < length && (copied_length == 0 || start_time.elapsed() < MAX_COPY_DURATION) {
             let chunk_length = (length - copied_length).min(COPY_CHUNK_SIZE);
             let copy_chunk = async {
-                let data = source
-                    .file
-                    .read_at(source_offset + copied_length, chunk_length as usize)
-                    .await
-                    .map_err(to_errno)?;
+                // Each byte is read and written.
+                let wait = self.wait_for_read_limits(caller, destination, 2 * chunk_length);
+                let charge = timeout(COPY_LIMIT_TIMEOUT, wait).await.map_err(|_| Errno::EOPNOTSUPP)?;
+                let result = source.file.read_at(source_offset + copied_length, chunk_length as usize).await;
+                charge.refund_bytes(2 * (chunk_length - result.as_ref().map_or(0, Bytes::len) as u64));
+                let data = result.map_err(to_errno)?;
                 let length = data.len() as u64;
                 if length > 0 {
                     let mut offset = destination_offset + copied_length;

@@ -35,6 +35,21 @@ impl StripingRefusals {
 }
 
 impl FileSystem {
+    /// Parses `name`. An attribute that lists or changes names waits for the caller's limit on calls.
+    async fn admit_attribute_call(
+        &self,
+        caller: &Caller,
+        file: FileId,
+        name: &[u8],
+    ) -> Option<VirtualAttribute> {
+        use VirtualAttribute::{Discard, Empty, Find, Removals, Trash, Undelete};
+        let attribute = VirtualAttribute::parse(name)?;
+        if matches!(attribute, Find { .. } | Trash(_) | Removals(_) | Undelete | Discard | Empty) {
+            self.wait_for_call_limit(caller, file).await;
+        }
+        Some(attribute)
+    }
+
     pub(crate) async fn get_extended_attribute(
         &self,
         caller: &Caller,
@@ -48,7 +63,7 @@ impl FileSystem {
             }
             _ => caller.get_user(),
         };
-        match VirtualAttribute::parse(name) {
+        match self.admit_attribute_call(caller, file, name).await {
             Some(VirtualAttribute::Identity { page_index }) => {
                 let identity = FileIdentity { file, cluster_id: self.cluster_id.clone() };
                 control::encode_page(&identity, page_index)
@@ -128,7 +143,7 @@ impl FileSystem {
             drop(inode.begin_locked_request(LockHolder::Other, caller.to_call()));
         }
         let user = &caller.get_user();
-        let result = match (VirtualAttribute::parse(name), change) {
+        let result = match (self.admit_attribute_call(caller, file, name).await, change) {
             (Some(VirtualAttribute::Striping { page_index: 0 }), ExtendedAttributeChange::Set(value)) => {
                 let result = self.client.set_striping(user, file, control::decode_argument(&value)?).await;
                 result.inspect_err(|error| self.striping_refusals.record_reason(user, file, error))

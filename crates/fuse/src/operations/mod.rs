@@ -7,6 +7,7 @@ mod directory;
 mod extended_attributes;
 mod inode_descriptor;
 mod kernel_permissions;
+mod limits;
 mod locks;
 mod moved_directories;
 mod namespace;
@@ -28,6 +29,7 @@ use stripefs_handover::Store;
 
 pub(crate) use self::data::WriteRequest;
 pub(crate) use self::directory::Listing;
+pub(crate) use self::limits::BlockedThreadScanner;
 pub(crate) use self::locks::{to_fuse_lock_range, to_lock_range};
 pub(crate) use self::position::TransferHistory;
 pub(crate) use self::unfinished_requests::RequestRecord;
@@ -49,6 +51,7 @@ pub(crate) struct FileSystem {
     pub(crate) client: Client,
     cluster_id: String,
     pub(crate) accounting: Arc<Accounting>,
+    blocked_threads: BlockedThreadScanner,
     /// The state that outlives this worker.
     pub(crate) store: Store,
     pub(crate) lock_waits: LockWaits,
@@ -71,6 +74,7 @@ impl FileSystem {
         context: Context,
         cluster_id: String,
         accounting: Arc<Accounting>,
+        blocked_threads: BlockedThreadScanner,
         options: &MountOptions,
     ) -> Self {
         let recent_lookups = Mutex::new(recent_lookups::RecentLookups::new(context.store.clone()));
@@ -78,6 +82,7 @@ impl FileSystem {
             client: context.client.clone(),
             cluster_id,
             accounting,
+            blocked_threads,
             store: context.store.clone(),
             lock_waits: LockWaits::default(),
             context: Arc::new(context),
@@ -110,7 +115,7 @@ impl FileSystem {
     }
 
     pub(crate) async fn get_attributes(&self, caller: &Caller, file: FileId) -> Result<FileAttr> {
-        self.recent_lookups.lock().record_attribute_request(caller.thread_id);
+        self.recent_lookups.lock().record_attribute_request(caller.thread_id, file);
         if self.take_deferred_refusal(caller) == Some(file) {
             return Err(Errno::EACCES);
         }

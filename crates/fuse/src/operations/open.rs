@@ -189,14 +189,23 @@ impl FileSystem {
             (file.get_handle_number().map_err(to_errno)?, (caller.thread_id, caller.uid));
         is_writable(flags).then(|| Some(caller.get_thread().find_main_thread()?.0)).flatten();
         let value = FileRecord { handle: handle.0, client_handle, flags: flags.0, opener };
-        self.register_file(file, self.store.insert(&value), &value);
+        self.register_file(file, self.store.insert(&value), &value, false);
         Ok(handle)
     }
 
     /// Adds a new handle, or one of an earlier worker.
-    pub(super) fn register_file(&self, file: File, record: Record<FileRecord>, value: &FileRecord) {
+    pub(super) fn register_file(
+        &self,
+        file: File,
+        record: Record<FileRecord>,
+        value: &FileRecord,
+        is_recovered: bool,
+    ) {
         let (thread_id, uid) = value.opener;
-        file.set_opener(&self.accounting.get_account(thread_id, uid));
+        let lacks_opener = is_recovered && Thread(thread_id).find_file_system_uid() != Some(uid);
+        if !lacks_opener {
+            file.set_opener(&self.accounting.get_account(thread_id, uid));
+        }
         let (inode, flags) = (self.acquire_inode(file.get_id()), OpenFlags(value.flags));
         let (access_mode, usage) = (flags.acc_mode(), get_handle_use(flags));
         inode.add_handle(&file, usage, Writer::new(thread_id, value.handle));
@@ -213,6 +222,7 @@ impl FileSystem {
             access_mode,
             usage,
             is_executed: flags.0 & EXECUTE_FLAG != 0,
+            lacks_opener: lacks_opener.into(),
             transfers: Default::default(),
             aborted_write: Default::default(),
             position,

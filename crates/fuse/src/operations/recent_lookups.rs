@@ -10,6 +10,7 @@ use stripefs_handover::{Persistent, Record, RecordKind, Store, StoreError};
 
 /// A thread's record outlasts the lookups of at least this many other threads.
 const GENERATION_THREAD_COUNT: usize = 8192;
+const ATTRIBUTE_SLOT_COUNT: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Lookup {
@@ -50,11 +51,13 @@ pub(super) struct RecentLookups {
     store: Store,
     /// By thread ID, the newer generation first. The mount does not learn of a thread's exit.
     generations: [FxHashMap<u32, (Record<ThreadLookups>, ThreadLookups)>; 2],
+    /// By the remainder of the thread ID, that ID and the file of the latest attribute request.
+    attribute_requests: Vec<Option<(u32, FileId)>>,
 }
 
 impl RecentLookups {
     pub(super) fn new(store: Store) -> Self {
-        Self { store, generations: Default::default() }
+        Self { store, generations: Default::default(), attribute_requests: vec![None; ATTRIBUTE_SLOT_COUNT] }
     }
 
     /// Takes over the previous worker's records, as the older generation.
@@ -68,7 +71,26 @@ impl RecentLookups {
         self.generations.iter().find_map(|threads| threads.get(&thread_id)).map(|(_, thread)| thread)
     }
 
-    pub(super) fn record_attribute_request(&mut self, thread_id: u32) {
+    fn list_lookups(&self, thread_id: u32) -> impl Iterator<Item = &Lookup> {
+        self.find_thread(thread_id)
+            .into_iter()
+            .flat_map(|thread| thread.source.iter().chain([&thread.latest]))
+    }
+
+    /// Returns the files that the thread's call may lock next: it has just looked them up, or checked their permissions.
+    pub(super) fn list_recent_files(&self, thread_id: u32) -> Vec<FileId> {
+        let request = self.attribute_requests[thread_id as usize % ATTRIBUTE_SLOT_COUNT]
+            .filter(|(id, _)| *id == thread_id);
+        let results = self.list_lookups(thread_id).filter_map(|lookup| Some(lookup.result?.0));
+        results.chain(request.map(|(_, file)| file)).collect()
+    }
+
+    pub(super) fn list_recent_parents(&self, thread_id: u32) -> Vec<FileId> {
+        self.list_lookups(thread_id).map(|lookup| lookup.parent).collect()
+    }
+
+    pub(super) fn record_attribute_request(&mut self, thread_id: u32, file: FileId) {
+        self.attribute_requests[thread_id as usize % ATTRIBUTE_SLOT_COUNT] = Some((thread_id, file));
         if let Some((record, thread)) =
             self.generations.iter_mut().find_map(|threads| threads.get_mut(&thread_id))
             && !std::mem::replace(&mut thread.has_later_permission_check, true)
@@ -148,7 +170,7 @@ mod tests {
         for thread_id in [1, 2] {
             lookups.record_lookup(thread_id, source.clone());
         }
-        lookups.record_attribute_request(2);
+        lookups.record_attribute_request(2, FileId::ROOT);
         std::mem::forget(lookups);
         let mut lookups = start_worker(open_memory());
         assert_eq!(
@@ -170,7 +192,7 @@ mod tests {
         for _ in 0..2 {
             assert_eq!(lookups.record_lookup(1, target.clone()), Some(source.clone()));
         }
-        lookups.record_attribute_request(1);
+        lookups.record_attribute_request(1, FileId::ROOT);
         assert_eq!(
             [b"old", b"new"].map(|name| lookups.find_directory(1, FileId::ROOT, name)),
             [None, Some(FileId(7))]

@@ -70,7 +70,7 @@ impl FileSystem {
         inodes.values().for_each(|inode| inode.reset_kernel_cache());
         for (record, value) in file_records {
             if let Some(file) = files.remove(&value.client_handle) {
-                self.register_file(file, record, &value);
+                self.register_file(file, record, &value, true);
             }
         }
         for (record, value) in self.store.take_records::<PositionRecord>()? {

@@ -1,5 +1,6 @@
 //! The shares, limits and statistics of jobs.
 
+use std::future::pending;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -118,6 +119,54 @@ async fn a_user_gives_the_calls_that_a_limited_job_leaves_to_another() {
     assert_near(rates[1], 80.0);
 }
 
+/// Returns the client of a mount that knows the limit of 1 MiB/s of the user 5, and that user's account without a job.
+async fn start_limited_mount(cluster: &Cluster) -> (Client, Account) {
+    set_limits(&Rank::start(cluster, 6, 6, 0).await, JobSubject::User(5), 0, [MIB, 0]).await;
+    let (client, _) = cluster.start_mount();
+    client.open_session().await.unwrap();
+    let account = client.create_account(5);
+    account.record_metadata_latency(Duration::ZERO);
+    sleep_seconds(1).await;
+    (client, account)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_without_bytes_passes_the_transfers_that_wait_for_a_rate() {
+    let cluster = start_cluster(0).await;
+    let (client, account) = start_limited_mount(&cluster).await;
+    let measure_wait = async |size| {
+        let start_time = Instant::now();
+        client.wait_for_limits(&account, size, pending()).await;
+        start_time.elapsed().as_secs_f64().round()
+    };
+    client.wait_for_limits(&account, 100 * MIB, pending()).await.refund_bytes(90 * MIB);
+    assert_eq!(tokio::join!(measure_wait(1), measure_wait(0)), (10.0, 0.0));
+    // An exempted call leaves its debt.
+    client.wait_for_limits(&account, 2 * MIB, pending()).await;
+    client.wait_for_limits(&account, 3 * MIB, async {}).await;
+    assert_eq!(measure_wait(1).await, 5.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn consecutive_jobs_share_the_limit_of_their_user() {
+    let cluster = start_cluster(0).await;
+    let (client, _) = start_limited_mount(&cluster).await;
+    // After the longer delay, a job has its own allotment.
+    for (first_job, delay_milliseconds) in [(100, 0), (200, 300)] {
+        let start_time = Instant::now();
+        for job in first_job..first_job + 50 {
+            let account = client.create_account(5);
+            account.set_job(job);
+            sleep(Duration::from_millis(delay_milliseconds)).await;
+            for size in [1, 8 * MIB] {
+                client.wait_for_limits(&account, size, pending()).await;
+            }
+        }
+        let rate = 400.0 / start_time.elapsed().as_secs_f64();
+        assert!((0.7..1.3).contains(&rate), "delay_milliseconds = {delay_milliseconds}: rate = {rate}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_write_back_does_not_wait_for_a_limit() {
     let cluster = start_cluster(0).await;
@@ -195,7 +244,7 @@ async fn statistics_survive_the_replacement_of_a_worker_and_of_the_leader() {
         // No report includes this write.
         worker.file.write_at(0, create_data(1, 10)).await.unwrap();
         worker.link.set_interceptor(|_| Fault::Refuse);
-        worker.kill_during(async |_| std::future::pending::<()>().await).await;
+        worker.kill_during(async |_| pending::<()>().await).await;
         worker = worker.replace(&cluster);
         for _ in 0..2 {
             sleep_seconds(15).await;

@@ -27,7 +27,7 @@ pub(super) struct Write {
     /// It belongs to an append whose other requests may not have arrived.
     is_partial: bool,
     pub(super) is_positional: bool,
-    /// Its reply waits only for its privileges or a limit.
+    /// Its reply waits only for its privileges.
     pub(super) is_stored: bool,
     /// It is asynchronous, and overlaps a request whose forced reply may lack its extension.
     is_overtaken: bool,
