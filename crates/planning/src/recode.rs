@@ -1,16 +1,19 @@
 //! Chooses the code and the groups of a repack that runs in place, and estimates its space.
 
+use std::collections::BTreeMap;
+
 use stripefs_controller_state::command::shard::GroupPlan;
 use stripefs_controller_state::record::rebalance::scale_bytes;
 use stripefs_controller_state::record::{FileRecord, GroupRecord, RepackCause, compute_coded_size};
 use stripefs_layout::{Geometry, Placement, TargetId};
+use stripefs_protocol::recode::BUCKET_COUNT;
 
 use crate::cluster::{ClusterMap, HeadroomUse};
 use crate::groups::{choose_replacement_geometry, plan_groups};
 use crate::object_sizes::ObjectSizes;
 use crate::restripe::RestripeBlocker;
 use crate::shard_moves::lacks_domains;
-use crate::space::Reservations;
+use crate::space::{Reservations, TargetSpace};
 
 #[derive(Debug, Default)]
 pub struct RecodePlan {
@@ -24,6 +27,15 @@ pub struct RecodePlan {
 pub fn needs_narrower_groups(cluster: &ClusterMap, record: &FileRecord) -> bool {
     // Drains and repairs leave the file's list of servers if they must.
     lacks_domains(cluster, record, &Placement { servers: Vec::new(), ..record.get_placement() })
+}
+
+/// Returns whether the pool has regained the failure domains for a wider code than that of the running recode.
+pub fn can_widen_recode(cluster: &ClusterMap, record: &FileRecord) -> bool {
+    let get_data_count = |record: &FileRecord| record.striping.geometry.map(|geometry| geometry.data_count);
+    let recoded = create_recoded_record(cluster, record);
+    record.get_recode().is_some()
+        && recoded.get_copy_count() == record.get_copy_count()
+        && get_data_count(&recoded) > get_data_count(record)
 }
 
 /// Returns a record without objects that has the striping of `record`, and the code that suits its pool now.
@@ -65,7 +77,11 @@ pub fn plan_recode(
                 || record.list_open_groups().next().is_none()
         }
         // Retired groups without a recode are from a restore of the metadata. Other causes need new codewords throughout.
-        _ => !record.has_retired_groups() || needs_narrower_groups(cluster, record),
+        _ => {
+            !record.has_retired_groups()
+                || needs_narrower_groups(cluster, record)
+                || can_widen_recode(cluster, record)
+        }
     };
     if !replaces_groups {
         return Ok(RecodePlan::default());
@@ -81,8 +97,15 @@ pub fn plan_recode(
     };
     let has_groups = |plan: &RecodePlan| plan.groups.iter().any(|plan| !plan.groups.is_empty());
     let find_full_target = |plan: &RecodePlan| {
-        let mut growth = plan.reservations.list_unwritten_bytes();
-        growth.find(|&(target, bytes)| {
+        let shard_count = plan.groups.iter().flat_map(|plan| &plan.groups).map(Vec::len).sum::<usize>();
+        let coded_size =
+            recoded.striping.geometry.map_or(0, |geometry| compute_coded_size(geometry, data_bytes));
+        // The last round stores at least one bucket beside its old codewords.
+        let bucket_bytes = coded_size / u64::from(BUCKET_COUNT) / shard_count.max(1) as u64;
+        let mut peaks = plan.reservations.list_unwritten_bytes().map(|(target, bytes)| {
+            (target, bytes + bucket_bytes + get_extra_margin(&cluster.get_space(target), cause))
+        });
+        peaks.find(|&(target, bytes)| {
             cluster.is_available(target) && !cluster.get_space(target).has_free_space(bytes)
         })
     };
@@ -137,7 +160,8 @@ pub fn estimate_running_recode(
     estimate_recode((record, sizes), retired_groups, (record.striping.geometry, &targets), remaining)
 }
 
-/// Each codeword is freed soon after its replacement is stored, so only the difference counts on each target.
+/// Each codeword is freed soon after its replacement is stored, or after its round, so only the difference counts on each
+/// target.
 fn estimate_recode<'a>(
     (record, sizes): (&FileRecord, &ObjectSizes),
     old_groups: impl Iterator<Item = &'a GroupRecord>,
@@ -176,4 +200,95 @@ fn estimate_recode<'a>(
         net.add_releasable_bytes(target, part.releasable_bytes.saturating_sub(part.unwritten_bytes));
     }
     net
+}
+
+/// How many bytes of a file's data a recode may store before any old codeword is freed.
+#[derive(Clone, Copy, Debug)]
+pub struct RoundSpace {
+    /// Leaves most of the free space to programs and to other copies.
+    pub budget_bytes: u64,
+    /// Leaves only the targets' margins.
+    pub max_bytes: u64,
+}
+
+/// A round takes this fraction of the free space, since the frees of the previous ones lag, and other files plan theirs.
+const ROUND_DIVISOR: u64 = 4;
+
+/// Returns the shortest round of a file with `shared_bytes` in which each object still fills its codewords.
+pub fn compute_min_round_bytes(cluster: &ClusterMap, record: &FileRecord, shared_bytes: u64) -> u64 {
+    let data_count = record.striping.geometry.map_or(1, |geometry| geometry.data_count);
+    let codeword_bytes = u64::from(data_count) * u64::from(cluster.coding.min_fragment_length);
+    (2 * codeword_bytes * record.list_current_objects().count() as u64)
+        .max(shared_bytes.div_ceil(BUCKET_COUNT.into()))
+}
+
+/// Returns what a copy for `cause` leaves free beyond the margin of a target. Programs' fragments leave twice that
+/// margin, and only a repair is worth their refusal.
+fn get_extra_margin(space: &TargetSpace, cause: RepackCause) -> u64 {
+    if cause == RepackCause::Drain { space.get_margin_bytes() } else { 0 }
+}
+
+/// `own` are the reservations that the account has for this file.
+pub fn compute_round_space(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    cause: RepackCause,
+    own: &Reservations,
+) -> RoundSpace {
+    // Each entry has the targets of one group, its fragment count and its data count. Whole copies need all targets.
+    let describe_group = |group: &GroupRecord| {
+        let targets = Vec::from_iter(group.shards.iter().map(|shard| shard.location.target));
+        (targets, group.geometry.get_fragment_count(), u64::from(group.geometry.data_count))
+    };
+    let mut groups = Vec::from_iter(record.list_open_groups().map(describe_group));
+    if groups.is_empty() {
+        groups.extend(record.list_current_objects().map(|object| {
+            let targets = Vec::from_iter(object.list_copies().map(|copy| copy.target));
+            (targets.clone(), targets.len(), 1)
+        }));
+    }
+    let mut use_counts = BTreeMap::<TargetId, u64>::new();
+    groups.iter().flat_map(|group| &group.0).for_each(|&target| *use_counts.entry(target).or_default() += 1);
+    let compute_data_bytes = |get_extra_margin: &dyn Fn(&TargetSpace) -> u64| {
+        let get_free_bytes = |&target: &TargetId| {
+            let space = cluster.get_space(target);
+            let reserved_bytes =
+                space.reservation.unwritten_bytes.saturating_sub(own.get_reservation(target).unwritten_bytes);
+            let kept_bytes =
+                reserved_bytes.saturating_add(space.get_margin_bytes() + get_extra_margin(&space));
+            let free_bytes = space.usage.available_bytes.saturating_sub(kept_bytes);
+            if cluster.is_reachable(target) { free_bytes / use_counts[&target] } else { 0 }
+        };
+        let group_bytes = groups.iter().map(|(targets, fragment_count, data_count)| {
+            let mut sizes = Vec::from_iter(targets.iter().map(get_free_bytes));
+            sizes.sort_unstable();
+            // Writers avoid the fullest shards as far as the group has spares.
+            sizes
+                .get(sizes.len().saturating_sub(*fragment_count))
+                .map_or(0, |size| size.saturating_mul(*data_count))
+        });
+        group_bytes.min().unwrap_or(0).saturating_mul(groups.len() as u64)
+    };
+    let mut budget_bytes = compute_data_bytes(&TargetSpace::get_margin_bytes) / ROUND_DIVISOR;
+    if !matches!(cause, RepackCause::Drain | RepackCause::Repair) {
+        // The shortest round may use the headroom, since overwrites in a full pool rely on a repack.
+        let spare_bytes =
+            use_counts.keys().map(|&target| cluster.get_pool(target).space.get_spare_bytes()).min();
+        let min_bytes = compute_min_round_bytes(cluster, record, record.striping.coded_bytes);
+        budget_bytes = budget_bytes.min(min_bytes.max(spare_bytes.unwrap_or(0) / ROUND_DIVISOR));
+    }
+    RoundSpace { budget_bytes, max_bytes: compute_data_bytes(&|space| get_extra_margin(space, cause)) }
+}
+
+/// Returns what the open groups store for `data_bytes` until the old codewords of that data are freed.
+pub fn estimate_round(record: &FileRecord, data_bytes: u64) -> Reservations {
+    let shards = record.list_open_groups().flat_map(|group| &group.shards);
+    let coded_size = record.striping.geometry.map_or(0, |geometry| compute_coded_size(geometry, data_bytes));
+    let shard_bytes = coded_size / shards.clone().count().max(1) as u64;
+    let mut reservations = Reservations::default();
+    for shard in shards {
+        reservations.add_unwritten_bytes(shard.location.target, shard_bytes);
+        reservations.add_releasable_bytes(shard.location.target, shard_bytes);
+    }
+    reservations
 }

@@ -3,13 +3,14 @@
 use stripefs_controller_state::record::{
     FileRecord, MigrationIntent, MigrationKind, RepackCause, compute_coded_size,
 };
-use stripefs_layout::Placement;
+use stripefs_layout::{ClusterVersion, Placement};
 
 use crate::cluster::ClusterMap;
 use crate::groups::{choose_geometry, get_group_threshold};
 use crate::object_sizes::ObjectSizes;
-use crate::recode::{is_recoded_in_place, plan_recode};
+use crate::recode::{compute_min_round_bytes, compute_round_space, is_recoded_in_place, plan_recode};
 use crate::restripe::plan_restripe;
+use crate::space::Reservations;
 
 /// A file is repacked at once if it stores more than this many times its expected bytes.
 const MAX_GARBAGE_FACTOR: u64 = 2;
@@ -55,7 +56,12 @@ pub fn has_excess_expansion(record: &FileRecord, (data_bytes, coded_bytes): (u64
 }
 
 /// Returns whether an idle, sealed file would take much less space in large codewords, with no less protection.
-pub fn is_loosely_packed(cluster: &ClusterMap, record: &FileRecord, min_saved_bytes: u64) -> bool {
+pub fn is_loosely_packed(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    min_saved_bytes: u64,
+    version: ClusterVersion,
+) -> bool {
     let inline_bytes = record.stored_bytes.saturating_sub(record.striping.coded_bytes);
     let (shard_bytes, replica_bytes) = count_disk_bytes(record, inline_bytes);
     let disk_bytes = shard_bytes.saturating_add(replica_bytes);
@@ -75,14 +81,15 @@ pub fn is_loosely_packed(cluster: &ClusterMap, record: &FileRecord, min_saved_by
     let mut repacked = FileRecord::new(&striping, record.change_time);
     repacked.set_geometry(Some(geometry));
     let packed_bytes = compute_coded_size(geometry, record.stored_bytes);
-    // Short extents would stay as a fill has left them. Without any, that fill had too few usable shards.
+    // In version 5 a fill marks its file as packed too. Without short extents, that fill had too few usable shards.
     let codeword_bytes = u64::from(geometry.data_count) * u64::from(cluster.coding.min_fragment_length);
     let has_short_extents = record.stored_bytes < record.size
         || striping.components.iter().any(|component| {
             component.stripe_size < codeword_bytes || !component.stripe_size.is_power_of_two()
         });
-    let is_packed =
-        has_short_extents && record.striping.is_packed && record.striping.geometry == Some(geometry);
+    let is_packed = (version.is_current() || has_short_extents)
+        && record.striping.is_packed
+        && record.striping.geometry == Some(geometry);
     !is_packed
         && get_group_threshold(cluster, &repacked)
             .is_some_and(|threshold| threshold.is_reached_by(&(0..record.size)))
@@ -100,7 +107,12 @@ pub fn can_relieve_pool(cluster: &ClusterMap, record: &FileRecord, min_copies: u
     }
     let (cause, file) = (RepackCause::Age, (record, &ObjectSizes::default()));
     if is_recoded_in_place(cluster, record, cause) {
-        return plan_recode(cluster, file, cause, record.size, record.revision).is_ok();
+        let has_round_space = || {
+            compute_round_space(cluster, record, cause, &Reservations::default()).max_bytes
+                >= compute_min_round_bytes(cluster, record, record.striping.coded_bytes)
+        };
+        return plan_recode(cluster, file, cause, record.size, record.revision)
+            .is_ok_and(|plan| plan.groups.is_some() || has_round_space());
     }
     let intent = MigrationIntent::new(MigrationKind::Repack { cause, placement: Placement::default() }, None);
     plan_restripe(cluster, file, &intent, (record.size, record.stored_bytes), min_copies, record.revision)

@@ -99,7 +99,11 @@ impl Data for ReferenceSlice {
 impl ReferenceSlice {
     /// Returns an upper bound.
     pub fn get_encoded_size(&self) -> u64 {
-        SLICE_OVERHEAD_BYTES + PLACEMENT_BYTES * self.reference.fragments.len() as u64
+        Self::compute_encoded_size(self.reference.fragments.len())
+    }
+
+    pub fn compute_encoded_size(fragment_count: usize) -> u64 {
+        SLICE_OVERHEAD_BYTES + PLACEMENT_BYTES * fragment_count as u64
     }
 
     pub fn is_valid(&self) -> bool {

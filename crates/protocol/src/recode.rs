@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{Epoch, Generation, ObjectId, Stripe};
 
-use crate::coding::CodingGroup;
+use crate::coding::{CodewordId, CodingGroup};
 use crate::object::ReplicaLocation;
 use crate::storage::CopyPriority;
 
@@ -39,4 +39,31 @@ pub struct RecodeStatus {
     pub first_skipped_offset: Option<u64>,
     /// The skipped bytes whose codewords have too few fragments.
     pub lost_ranges: Vec<Range<u64>>,
+}
+
+/// The number of values of [`get_codeword_bucket`].
+pub const BUCKET_COUNT: u16 = 256;
+
+/// All objects that share a codeword agree on its bucket. IDs are random, so each bucket has an equal part of a file.
+pub fn get_codeword_bucket(codeword: CodewordId) -> u16 {
+    codeword.0[0].into()
+}
+
+/// Like [`RecodeObject`], for a selection of the data. A server of version 5 refuses it with `InvalidRequest`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecodeSelection {
+    pub recode: RecodeObject,
+    /// Shared codewords of open groups stay if they were stored in this generation or later.
+    pub kept_stamp: Generation,
+    /// Selects only the shared codewords of the buckets below this one. Such a call reports no skipped data.
+    pub bucket_end: Option<u16>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SelectionStatus {
+    pub status: RecodeStatus,
+    /// The first selected byte that could not be read or stored now, although it is not lost.
+    pub first_deferred_offset: Option<u64>,
+    /// The visited bytes in the shared codewords that a higher `bucket_end` would select.
+    pub unselected_bytes: u64,
 }

@@ -29,7 +29,7 @@ use crate::page_lease::{
     CoordinatorId, HolderDigest, ListOverwrites, Overwrite, PageOrdering, PollRecalls, PublishChange,
     Recalls, ReleasePageLease, SizeBound, Subscribe, Subscribed, Subscription, Unsubscribe,
 };
-use crate::recode::{RecodeObject, RecodeStatus};
+use crate::recode::{RecodeObject, RecodeSelection, RecodeStatus, SelectionStatus};
 use crate::verification::{
     CodewordCheck, ListReplicaSlices, RestoreFragment, SharedSlicePage, VerifyReferences,
 };
@@ -99,6 +99,8 @@ define_requests! {
         PollChannel => Option<ChannelReply>,
         // From other storage servers.
         RenewWatches => Option<ReplicaReports>,
+        // From the controller.
+        RecodeSelection => SelectionStatus,
     }
 }
 

@@ -17,7 +17,7 @@ use stripefs_protocol::metadata::DiskHealth;
 use stripefs_protocol::metadata::{MetadataError, ReportStop, Traffic};
 use stripefs_protocol::page_lease::{CoordinatorId, Footprint, PeerEnvelope, SubscriptionHandover};
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
-use stripefs_protocol::recode::RecodeObject;
+use stripefs_protocol::recode::{RecodeObject, RecodeSelection};
 use stripefs_protocol::storage::{
     CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, FindAbsentReplicas, FindDamagedReplicas,
     FindOutdatedReplicas, Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, ProbeServer, Read,
@@ -524,6 +524,11 @@ impl Service for StorageServer {
             StorageRequest::RecodeObject(call) => {
                 self.spawn_call::<RecodeObject, _>(call.primary.target, responder, |target| {
                     crate::recode::run_recode(target, call)
+                });
+            }
+            StorageRequest::RecodeSelection(call) => {
+                self.spawn_call::<RecodeSelection, _>(call.recode.primary.target, responder, |target| {
+                    crate::recode::recode_selection(target, call)
                 });
             }
             StorageRequest::MapBacking(call) => {

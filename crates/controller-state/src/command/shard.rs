@@ -126,7 +126,8 @@ fn allocate_groups(
 ) -> Result<(), UpdateError> {
     check_condition(update.record.list_groups(false).next().is_none(), "the file has groups")?;
     update.record.set_geometry(geometry);
-    update.record.striping.is_packed = update.record.get_fill().is_some();
+    update.record.striping.is_packed =
+        update.record.get_fill().is_some() && !crate::get_cluster_version(update.transaction)?.is_current();
     add_groups(update, groups)
 }
 

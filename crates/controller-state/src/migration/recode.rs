@@ -22,6 +22,8 @@ pub enum RecodeChange {
     Close,
     /// Every object has committed that generation. Drops the retired groups. `coded_bytes` is that of a sealed file.
     Finish { coded_bytes: Option<u64> },
+    /// The running recode leaves data that it could not read or store, so a later one may still free space.
+    MarkIncomplete,
 }
 
 pub fn apply_change(
@@ -36,6 +38,10 @@ pub fn apply_change(
             let recode = update.record.striping.recode.as_mut();
             recode.ok_or_else(|| UpdateError::from_conflict("no recode is running"))?.swap_generation =
                 Some(generation);
+            Ok(())
+        }
+        RecodeChange::MarkIncomplete => {
+            update.record.striping.is_packed = false;
             Ok(())
         }
         RecodeChange::Finish { coded_bytes } => {

@@ -149,7 +149,7 @@ pub struct StripingRecord {
     /// Of the current objects. It is chosen with the first of them, because it decides their copy count.
     pub geometry: Option<Geometry>,
     pub groups: Vec<GroupRecord>,
-    /// The file was rewritten in order since its last write, or that was tried.
+    /// A recode has begun since the last write, and has not ended incomplete. In version 5, a fill sets this too.
     pub is_packed: bool,
     /// The part of the file's `stored_bytes` that references hold.
     pub coded_bytes: u64,

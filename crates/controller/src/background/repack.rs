@@ -65,6 +65,7 @@ async fn scan_files(controller: &Arc<Controller>) -> Result<(), MetadataError> {
     while cursor < Some(end) {
         let (reader, start_time) = (controller.clone(), runtime.get_boot_time());
         let now = SystemTime::from(runtime.get_wall_time());
+        let version = controller.get_cluster_version();
         let page = controller.read_state_in_background(move |view, _| {
             let mut rows = FILES.scan_rows(view, &(), cursor.as_ref(), PAGE_SIZE)?;
             let last_file = rows.last().map(|(file, _)| *file);
@@ -72,7 +73,7 @@ async fn scan_files(controller: &Arc<Controller>) -> Result<(), MetadataError> {
                 let (cluster, options) = (reader.cluster.read(), &reader.options);
                 let is_old =
                     now.duration_since(record.change_time.into()).is_ok_and(|age| age >= options.repack_age);
-                is_loosely_packed(&cluster, record, options.min_repack_bytes)
+                is_loosely_packed(&cluster, record, options.min_repack_bytes, version)
                     && (is_old || can_relieve_pool(&cluster, record, options.min_copies))
             });
             Ok((Vec::from_iter(rows.into_iter().map(|(file, record)| (file, record.revision))), last_file))

@@ -5,8 +5,10 @@ use std::time::Duration;
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::record::RepackCause;
+use stripefs_layout::TargetId;
 use stripefs_planning::recode::{needs_narrower_groups, plan_recode};
 use stripefs_planning::shard_repairs::is_unblocked_by_abort;
+use stripefs_protocol::metadata::DiskHealth;
 
 use super::migration::report_drain_blocker;
 use super::{Reconciler, Step};
@@ -18,6 +20,29 @@ const REPACK_RETRY_DELAY: Duration = Duration::from_secs(1);
 impl Step<'_> {
     pub(super) fn needs_narrower_groups(&self) -> bool {
         needs_narrower_groups(self.cluster, self.record)
+    }
+
+    /// Returns why the failure domains that are up now should not decide a narrower code, and schedules a step if so.
+    pub(super) fn find_outage_reason(&mut self) -> Option<&'static str> {
+        let cluster = self.cluster;
+        let can_return = |target: TargetId| {
+            !cluster.is_reachable(target)
+                && !cluster.is_lost(target)
+                && cluster.get_target(target).health != DiskHealth::Failed
+        };
+        let is_unreadable = self.record.list_groups(false).any(|group| {
+            let absent_shards = group.shards.iter().filter(|shard| can_return(shard.location.target));
+            absent_shards.count() > group.geometry.parity_count.into()
+        });
+        let reason = if is_unreadable {
+            "more of its shards are down than its code has parities"
+        } else if cluster.has_returning_target() && cluster.ring.iter().copied().any(can_return) {
+            "servers are still returning from an outage"
+        } else {
+            return None;
+        };
+        self.is_due(self.now + REPACK_RETRY_DELAY);
+        Some(reason)
     }
 
     /// Call if a drain has no move. Only the end of the recode or the fill then frees the old shards on its servers.
@@ -70,6 +95,8 @@ impl Reconciler {
         let (cluster, record) = (step.cluster, step.record);
         if !step.needs_narrower_groups() {
             return Ok(false);
+        } else if let Some(reason) = step.find_outage_reason() {
+            return Err(reason.into());
         }
         let (size, _) = self.estimate_sizes(record);
         if let Err(blocker) = plan_recode(cluster, (record, &self.space.sizes), cause, size, self.seed) {

@@ -27,6 +27,7 @@ mod liveness;
 mod mailbox;
 mod migration;
 mod recode;
+mod recode_rounds;
 mod remedy_backoff;
 mod repack;
 mod replacement_size;
@@ -59,7 +60,7 @@ use stripefs_planning::cluster::ClusterMap;
 use stripefs_protocol::backing::FillStatus;
 use stripefs_protocol::coding::SyncStatus;
 use stripefs_protocol::metadata::MetadataError;
-use stripefs_protocol::recode::RecodeStatus;
+use stripefs_protocol::recode::SelectionStatus;
 use stripefs_protocol::storage::{CatchUpStatus, ObjectStatus, StorageError};
 use stripefs_rpc::CallError;
 
@@ -122,7 +123,7 @@ enum Event {
     Recode {
         object: ObjectId,
         call: (MigrationId, Epoch),
-        result: CallResult<RecodeStatus>,
+        result: CallResult<SelectionStatus>,
     },
     FillCount {
         object: ObjectId,

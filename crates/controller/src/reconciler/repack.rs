@@ -143,7 +143,8 @@ impl Reconciler {
         }
         let is_expanded = std::mem::take(&mut self.expansion.is_reported);
         let needs_repack = |sizes| {
-            has_excess_garbage(record, sizes, step.options.min_repack_bytes)
+            (step.now >= self.recode.next_garbage_repack_time
+                && has_excess_garbage(record, sizes, step.options.min_repack_bytes))
                 || (is_expanded && has_excess_expansion(record, sizes))
         };
         if record.is_damaged() || !record.queued_migrations.is_empty() || !sizes.is_some_and(needs_repack) {

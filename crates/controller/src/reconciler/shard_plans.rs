@@ -37,7 +37,11 @@ impl Reconciler {
         if changes.is_empty() {
             changes = self.list_finished_syncs(step);
         }
-        if changes.is_empty() && (self.is_sweep_due(step) || self.begin_expansion_sweep(step)) {
+        if changes.is_empty()
+            && (self.is_sweep_due(step)
+                || self.begin_expansion_sweep(step)
+                || std::mem::take(&mut self.recode.rounds.needs_sweep))
+        {
             changes.push(ShardChange::Sweep);
         }
         step.changes.extend(changes.into_iter().map(FileChange::Shards));

@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::command::object::ObjectChange;
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord};
-use stripefs_layout::{BootTime, Epoch, FileId, MigrationId, Timestamp};
+use stripefs_layout::{BootTime, ClusterVersion, Epoch, FileId, MigrationId, Timestamp};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::storage::StorageError;
@@ -47,6 +47,7 @@ pub(super) struct Step<'a> {
     pub options: &'a ControllerOptions,
     pub capability_key: &'a CapabilityKey,
     pub cluster: &'a ClusterMap,
+    pub cluster_version: ClusterVersion,
     pub file: FileId,
     pub record: &'a FileRecord,
     /// Evaluated on demand, since it reads the inode and few steps need it.

@@ -189,6 +189,7 @@ impl ReconcilerTask {
             options: &controller.options,
             capability_key: &controller.capability_key,
             cluster: &cluster,
+            cluster_version: controller.get_cluster_version(),
             file,
             record: &record,
             load_label: &|| controller.load_label(file, &record, cluster.servers.len() as u32),

@@ -60,6 +60,7 @@ impl Fixture {
             options: &ControllerOptions::default(),
             capability_key: &CapabilityKey([0; 32]),
             cluster: &cluster,
+            cluster_version: stripefs_layout::ClusterVersion::CURRENT,
             file: FILE,
             record: &self.record,
             load_label: &|| None,

@@ -75,6 +75,13 @@ impl ClusterMap {
         })
     }
 
+    /// Returns whether a target has returned within [`RECOVERY_TICKS`] from an outage that outlasted the grace period.
+    pub fn has_returning_target(&self) -> bool {
+        self.targets.values().any(|target| {
+            target.outage_tick.is_none() && target.earlier_outage_ticks >= self.grace_ticks.max(1)
+        })
+    }
+
     /// Returns whether the target's server has reported its failure, and every lease on its replicas has ended since.
     pub fn has_stopped_serving(&self, id: TargetId) -> bool {
         self.get_target(id).failure_tick.is_some_and(|start| self.tick - start >= LEASE_END_TICKS)

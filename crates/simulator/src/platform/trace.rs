@@ -67,7 +67,7 @@ pub(super) fn describe_reply(server: Host, request: &Frame, reply: &Frame) -> St
             Ok(StorageRequest::Read(call)) => describe_response(call, reply),
             Ok(StorageRequest::StatObject(call)) => describe_response(call, reply),
             Ok(StorageRequest::Configure(call)) => describe_response(call, reply),
-            Ok(StorageRequest::RecodeObject(call)) => describe_response(call, reply),
+            Ok(StorageRequest::RecodeSelection(call)) => describe_response(call, reply),
             Ok(StorageRequest::CatchUp(call)) => describe_response(call, reply),
             Ok(StorageRequest::Fetch(call)) => describe_response(call, reply),
             _ => describe_result(reply.clone().decode::<Result<(), StorageError>>()),

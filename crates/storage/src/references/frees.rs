@@ -10,7 +10,9 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use stripefs_engine::{OverwrittenCodeword, Store, StoreError};
 use stripefs_layout::{ObjectId, ReplicaId};
-use stripefs_protocol::coding::{CodewordId, CodingGroup, DeadPart, FreeFragments, Reference, SHARED_OWNER};
+use stripefs_protocol::coding::{
+    CodewordId, CodingGroup, DeadPart, FreeFragments, Reference, ReferenceSlice, SHARED_OWNER,
+};
 use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
@@ -127,19 +129,19 @@ fn select_dead_codewords(
     Ok(dead)
 }
 
-/// Frees codewords that no committed extent refers to, and none will.
-pub(crate) async fn free_codewords(
+/// Frees bytes that no committed extent refers to, and none will. A slice of an unshared codeword frees all of it.
+pub(crate) async fn free_slices(
     node: &Node,
     object: ObjectId,
     groups: &[CodingGroup],
-    dead: &[Arc<Reference>],
+    dead: &[ReferenceSlice],
 ) {
     let mut keys = KeysByLocation::new();
     add_fragments(
         &mut keys,
         object,
         groups,
-        dead.iter().map(|reference| (&**reference, 0..reference.length)),
+        dead.iter().map(|slice| (&*slice.reference, slice.range.clone())),
     );
     send_frees(node, keys).await;
 }
@@ -188,7 +190,7 @@ mod tests {
     use stripefs_engine::{Change, MemoryStore};
     use stripefs_layout::{Generation, Geometry, Sequence, ShardId, TargetId};
     use stripefs_protocol::VersionSet;
-    use stripefs_protocol::coding::{Content, FragmentPlacement, ReferenceSlice, ShardRoute};
+    use stripefs_protocol::coding::{Content, FragmentPlacement, ShardRoute};
     use stripefs_protocol::history::Extent;
     use stripefs_replication::Record;
 

@@ -9,7 +9,7 @@ mod verify;
 
 use std::ops::Range;
 
-pub(crate) use frees::{free_codewords, run_frees};
+pub(crate) use frees::{free_slices, run_frees};
 pub(crate) use inline_buffer::InlineBuffer;
 pub(crate) use listing::ListingTable;
 use listing::{collect_references, create_page};

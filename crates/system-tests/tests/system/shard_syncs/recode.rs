@@ -111,7 +111,9 @@ async fn readers_and_an_upload_of_a_sealed_file_continue_while_its_codewords_are
     let objects = setup.list_object_ids(&file).await;
     let refuse_recodes_from = |first: ObjectId| {
         setup.cluster.metadata_link.as_ref().unwrap().set_interceptor(move |request| match request {
-            Request::Storage(StorageRequest::RecodeObject(call)) if call.object >= first => Fault::Refuse,
+            Request::Storage(StorageRequest::RecodeSelection(call)) if call.recode.object >= first => {
+                Fault::Refuse
+            }
             _ => Fault::None,
         })
     };

@@ -1,5 +1,7 @@
 //! Pools of coded files that fill up.
 
+mod recode;
+
 use super::*;
 
 impl Setup {
