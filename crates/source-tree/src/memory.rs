@@ -31,6 +31,7 @@ struct State {
     read_error: Option<i32>,
     unreadable_path: Option<Vec<u8>>,
     mount_points: Vec<u64>,
+    open_file_count: usize,
 }
 
 /// Ignores the root of each path.
@@ -135,6 +136,10 @@ impl MemoryTree {
         self.0.lock().read_error = errno;
     }
 
+    pub fn count_open_files(&self) -> usize {
+        self.0.lock().open_file_count
+    }
+
     fn find_inode(&self, path: &SourcePath) -> io::Result<u64> {
         self.0.lock().paths.get(&*path.relative).copied().ok_or(ErrorKind::NotFound.into())
     }
@@ -146,7 +151,9 @@ impl SourceTree for MemoryTree {
     }
 
     fn open_file(&self, path: &SourcePath) -> io::Result<Box<dyn OpenFile>> {
-        Ok(Box::new(MemoryHandle(self.clone(), self.find_inode(path)?)))
+        let inode = self.find_inode(path)?;
+        self.0.lock().open_file_count += 1;
+        Ok(Box::new(MemoryHandle(self.clone(), inode)))
     }
 }
 
@@ -200,6 +207,12 @@ impl OpenDirectory for MemoryDirectory {
 }
 
 struct MemoryHandle(MemoryTree, u64);
+
+impl Drop for MemoryHandle {
+    fn drop(&mut self) {
+        self.0.0.lock().open_file_count -= 1;
+    }
+}
 
 impl OpenFile for MemoryHandle {
     fn get_version(&self) -> io::Result<SourceVersion> {

@@ -80,13 +80,19 @@ async fn fill_import(controller: &Arc<Controller>, import: ImportId) -> Result<(
     Ok(())
 }
 
-/// Returns whether `file` no longer needs the source, or false as soon as its fill has failed.
+/// Returns false as soon as the fill of `file` has failed. Returns true once it has ended, or a user has limited or paused
+/// it, since it would then keep its slot for days.
 async fn fill_file(controller: Arc<Controller>, file: FileId) -> Result<bool, MetadataError> {
     for attempt_index in 0.. {
         let record = controller.read_state(|view, _| FILES.get_row(view, &file))?;
         let Some(record) = record.filter(|record| record.get_imported_source().is_some()) else { break };
         if record.archive.restore_error.is_some() {
             return Ok(false);
+        } else if record
+            .get_restore()
+            .is_some_and(|fill| fill.intent.is_paused || fill.intent.bandwidth_limit.is_some())
+        {
+            break;
         } else if record.is_released() {
             if log_failure("start a fill", controller.start_restore(file, None).await).is_none() {
                 return Ok(false);

@@ -245,10 +245,15 @@ impl Reconciler {
         if pause.is_some() || are_all_failing {
             admissions.release_slots(WorkKind::Restore);
         } else if admissions.needs_request(WorkKind::Restore, priority) {
+            // A limited restore takes the slots for what it copies in one time slice.
+            let slice_bytes = fill
+                .intent
+                .bandwidth_limit
+                .map_or(u64::MAX, |limit| limit.saturating_mul(LIMITED_RESTORE_TIME_SLICE.as_secs()));
             let request = SlotRequest {
                 targets: record.list_current_objects().map(|object| object.get_primary().target).collect(),
                 priority,
-                load: match record.estimate_fill_bytes() {
+                load: match record.estimate_fill_bytes().min(slice_bytes) {
                     size @ ..=SMALL_RESTORE_BYTES => Load::SmallCopy { size },
                     _ => Load::LargeCopy,
                 },

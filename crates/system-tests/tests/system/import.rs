@@ -542,3 +542,36 @@ async fn an_empty_file_does_not_count_as_written() {
     assert_eq!(fixture.read_file("emptied").await.unwrap(), []);
     assert_eq!(fixture.get_status().await.published.unwrap().file_count, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_unfilled_files_keep_few_source_files_open_and_none_for_long() {
+    const FILE_COUNT: usize = 2000;
+    let fixture = Fixture::start().await;
+    (0..FILE_COUNT).for_each(|index| fixture.source.write_file(&index.to_string(), vec![1; 10]));
+    fixture.pause_fills(true).await;
+    fixture.publish_import().await;
+    for index in 0..FILE_COUNT {
+        assert_eq!(fixture.read_file(&index.to_string()).await.unwrap(), [(1, 10)]);
+    }
+    assert!(fixture.source.count_open_files() < FILE_COUNT);
+    sleep_seconds(5).await;
+    assert_eq!(fixture.source.count_open_files(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn limited_restores_do_not_delay_the_fills_of_other_files() {
+    const LIMITED_FILE_COUNT: u64 = 300;
+    let fixture = Fixture::start().await;
+    let list_limited_paths = || (0..LIMITED_FILE_COUNT).map(|index| format!("limited-{index}"));
+    list_limited_paths().for_each(|path| fixture.source.write_file(&path, vec![1; MIB as usize / 4]));
+    fixture.source.write_file("other", vec![2; MIB as usize / 4]);
+    fixture.pause_fills(true).await;
+    fixture.publish_import().await;
+    for path in list_limited_paths() {
+        let file = fixture.client.resolve_path(ROOT, format!("/new/{path}")).await.unwrap();
+        fixture.client.start_restore(file, Some(1)).await.unwrap();
+    }
+    fixture.pause_fills(false).await;
+    sleep_seconds(4).await;
+    assert_eq!(fixture.get_status().await.remaining.file_count, LIMITED_FILE_COUNT);
+}
