@@ -14,11 +14,26 @@ const TOKEN: &str = "session/token+";
 
 /// Returns a tier whose endpoint answers with `head` and `body`, and the directory of its key file.
 fn open_tier_with_reply(head: String, body: String) -> (Arc<dyn Tier>, TempDir) {
+    open_tier_with_first_reply(None, head, body)
+}
+
+/// The first connection gets only `first_reply`, and stays open.
+fn open_tier_with_first_reply(
+    mut first_reply: Option<&'static str>,
+    head: String,
+    body: String,
+) -> (Arc<dyn Tier>, TempDir) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
+        let mut stalled_streams = Vec::new();
         for mut stream in listener.incoming().flatten() {
             BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            if let Some(reply) = first_reply.take() {
+                _ = stream.write_all(reply.as_bytes());
+                stalled_streams.push(stream);
+                continue;
+            }
             _ = write!(
                 stream,
                 "HTTP/1.1 {head}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
@@ -85,4 +100,19 @@ async fn a_redirect_is_reported_and_not_followed() {
     let message = read.await.unwrap();
     assert!(message.contains("redirects to 127.0.0.2") && !message.contains("session"), "{message}");
     assert_eq!(other_listener.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
+}
+
+#[tokio::test]
+async fn a_request_whose_reply_is_lost_or_stops_is_repeated() {
+    const LISTING: &str = "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>";
+    let [read, partial_read, write, deletion] = ["", "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n<", "", ""]
+        .map(|reply| open_tier_with_first_reply(Some(reply), "200 OK\r\nETag: \"1\"".into(), LISTING.into()));
+    let requests = futures::future::try_join4(
+        read.0.read_object("key", None),
+        partial_read.0.read_object("key", None),
+        write.0.write_object("key", Default::default()),
+        deletion.0.delete_directory("directory"),
+    );
+    let results = tokio::time::timeout(std::time::Duration::from_secs(60), requests).await;
+    assert_eq!(results.unwrap().unwrap(), (Some(LISTING.into()), Some(LISTING.into()), (), ()));
 }

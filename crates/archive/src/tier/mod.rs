@@ -5,6 +5,7 @@ pub mod keys;
 #[cfg(any(test, feature = "testing"))]
 pub mod memory;
 pub mod opener;
+mod repetition;
 pub mod store;
 
 use std::ops::Range;
