@@ -7,6 +7,7 @@ mod acl;
 mod acl_changes;
 mod attributes;
 mod create;
+pub(crate) mod depth;
 pub(crate) mod directory;
 mod extended_attributes;
 mod find;
@@ -37,8 +38,8 @@ pub(crate) use lease_queries::{LeaseCandidate, list_lease_candidates, read_candi
 pub(crate) use permissions::WRITE;
 pub(crate) use privileges::{describe_privileges, get_privileges, has_privileges};
 pub(crate) use queries::{
-    check_access, check_open, compare_entries, describe_file, find_pool, get_directory_striping, get_path,
-    get_path_suffix, get_regular_file, list_ancestors, look_up_name, read_directory, read_link,
+    PathCache, check_access, check_open, compare_entries, describe_file, find_pool, get_directory_striping,
+    get_path, get_path_suffix, get_regular_file, list_ancestors, look_up_name, read_directory, read_link,
 };
 pub(crate) use rename::rename_file;
 pub(crate) use unlink::{delete_orphan, delete_orphan_inode, unlink_file};

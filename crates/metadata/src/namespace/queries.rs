@@ -1,7 +1,11 @@
 //! Requests that only read the namespace.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
 use bytes::Bytes;
 use stripefs_consensus::View;
+use stripefs_controller_state::get_cluster_version;
 use stripefs_controller_state::record::tables::FILES;
 use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::AccessMode;
@@ -21,6 +25,8 @@ use crate::state::tables::{CAPABILITY_KEY, INODES};
 const MAX_PAGE_ENTRY_COUNT: u32 = 4096;
 /// No path within `PATH_MAX` has more components.
 const MAX_ANCESTOR_COUNT: usize = 2048;
+/// Four times `PATH_MAX`. Each queued migration and each manifest holds the path.
+const MAX_ARCHIVED_PATH_LENGTH: usize = 16 << 10;
 
 pub(super) fn find_file(view: &dyn View, request: &Lookup) -> Result<Option<FileId>> {
     let parent = get_searchable_directory(view, &request.user, request.parent)?;
@@ -126,30 +132,62 @@ pub(crate) fn get_path(view: &dyn View, file: FileId) -> Result<Option<Bytes>> {
 }
 
 /// Like [`get_path`], but `...` replaces the components before the one with which the path reaches `length_limit`.
-pub(crate) fn get_path_suffix(
-    view: &dyn View,
-    mut file: FileId,
-    length_limit: usize,
-) -> Result<Option<Bytes>> {
-    let (mut names, mut length) = (Vec::new(), 0);
-    while file != FileId::ROOT && length < length_limit {
-        let Some(position) = INODES.get_row(view, &file)?.and_then(|inode| inode.first_link) else {
-            return Ok(None);
-        };
-        let name = get_entry_at(view, position)?.name.0;
-        length += 1 + name.len();
-        names.push(name);
-        file = position.0;
-    }
-    names.reverse();
-    let prefix = if file == FileId::ROOT { "/" } else { ".../" };
-    Ok(Some([prefix.into(), names.join(&b'/')].concat().into()))
+pub(crate) fn get_path_suffix(view: &dyn View, file: FileId, length_limit: usize) -> Result<Option<Bytes>> {
+    PathCache::default().get_path_suffix(view, file, length_limit)
 }
 
 /// Returns what an archive copy records about a regular file.
 pub(crate) fn describe_file(view: &dyn View, file: FileId, now: Timestamp) -> Result<FileDescription> {
-    let inode = get_regular_file(view, file)?;
-    let (uid, gid, mode) = (inode.uid, inode.gid, inode.get_mode_without_acl());
-    let path = get_path(view, file)?.unwrap_or_default();
-    Ok(FileDescription { file, path, uid, gid, mode, archive_time: now, ..FileDescription::default() })
+    PathCache::default().describe_file(view, file, now)
+}
+
+/// The parent and the name of each file on the paths so far. It is valid while no name changes.
+#[derive(Default)]
+pub(crate) struct PathCache(BTreeMap<FileId, (FileId, Name)>);
+
+impl PathCache {
+    pub fn get_path_suffix(
+        &mut self,
+        view: &dyn View,
+        mut file: FileId,
+        length_limit: usize,
+    ) -> Result<Option<Bytes>> {
+        let (mut names, mut length) = (Vec::new(), 0);
+        while file != FileId::ROOT && length < length_limit {
+            let (parent, name) = match self.0.entry(file) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let Some(position) = INODES.get_row(view, &file)?.and_then(|inode| inode.first_link)
+                    else {
+                        return Ok(None);
+                    };
+                    entry.insert((position.0, get_entry_at(view, position)?.name))
+                }
+            };
+            length += 1 + name.0.len();
+            names.push(name.0.clone());
+            file = *parent;
+        }
+        names.reverse();
+        let prefix = if file == FileId::ROOT { "/" } else { ".../" };
+        Ok(Some([prefix.into(), names.join(&b'/')].concat().into()))
+    }
+
+    pub fn describe_file(
+        &mut self,
+        view: &dyn View,
+        file: FileId,
+        now: Timestamp,
+    ) -> Result<FileDescription> {
+        let inode = get_regular_file(view, file)?;
+        let (uid, gid, mode) = (inode.uid, inode.gid, inode.get_mode_without_acl());
+        let mut path = self.get_path_suffix(view, file, usize::MAX)?.unwrap_or_default();
+        if path.len() > MAX_ARCHIVED_PATH_LENGTH && get_cluster_version(view)?.is_current() {
+            // `tier extract` selects a copy by the start of its path.
+            let find_last_separator = |part: &[u8]| part.iter().rposition(|byte| *byte == b'/').unwrap_or(0);
+            let start = &path[..find_last_separator(&path[..=MAX_ARCHIVED_PATH_LENGTH / 2])];
+            path = [start, b"/...", &path[find_last_separator(&path)..]].concat().into();
+        }
+        Ok(FileDescription { file, path, uid, gid, mode, archive_time: now, ..FileDescription::default() })
+    }
 }

@@ -4,6 +4,7 @@ use stripefs_consensus::{Transaction, View};
 use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::metadata::{FileError, Rename, RenameMode};
 
+use super::depth::check_depth;
 use super::directory::{find_entry, get_searchable_directory, insert_entry, is_dot_name, remove_entry};
 use super::permissions::{EXECUTE, WRITE};
 use super::policy::record_move;
@@ -14,13 +15,13 @@ use crate::quota::check_same_trees;
 
 /// Returns whether `ancestor` is `directory` or contains it.
 fn is_ancestor(view: &dyn View, ancestor: &Inode, mut directory: FileId) -> Result<bool> {
-    while ancestor.is_directory() && directory != FileId::ROOT {
-        if directory == ancestor.file {
-            return Ok(true);
-        }
+    let mut depth = 0;
+    while ancestor.has_entries() && directory != ancestor.file && directory != FileId::ROOT {
+        depth += 1;
+        check_depth(view, depth)?;
         directory = get_inode(view, directory)?.get_parent();
     }
-    Ok(false)
+    Ok(directory == ancestor.file)
 }
 
 /// Returns the replaced file if it became an orphan.

@@ -69,6 +69,11 @@ pub(crate) fn has_limits(view: &dyn View) -> Result<bool, StoreError> {
     Ok(QUOTA_COUNT.get_row(view, &())?.is_some_and(|count| count > 0))
 }
 
+/// Returns whether some charges have outdated trees.
+pub(super) fn is_counting(view: &dyn View) -> Result<bool, StoreError> {
+    Ok(!UNCOUNTED_DIRECTORIES.scan_rows(view, &(), None, 1)?.is_empty())
+}
+
 /// The limits are as in [`SetQuota`].
 pub(super) fn change_limits(
     transaction: &mut dyn Transaction,
@@ -126,6 +131,6 @@ pub(crate) fn build_report(view: &dyn View, subjects: Option<Vec<QuotaSubject>>)
     };
     Ok(QuotaReport {
         quotas: records.into_iter().map(build_status).collect::<Result<_>>()?,
-        is_counting: !UNCOUNTED_DIRECTORIES.scan_rows(view, &(), None, 1)?.is_empty(),
+        is_counting: is_counting(view)?,
     })
 }

@@ -95,6 +95,19 @@ fn compute_usage(view: &MemoryView, sizes: &BTreeMap<FileId, u64>) -> BTreeMap<Q
     usage
 }
 
+/// A link or a rename relies on them outside a count.
+fn assert_stored_trees_are_exact(view: &MemoryView) {
+    if !super::has_limits(view).unwrap() || super::record::is_counting(view).unwrap() {
+        return;
+    }
+    let inodes = INODES.scan_rows(view, &(), None, usize::MAX).unwrap();
+    for (directory, _) in inodes.into_iter().filter(|(_, inode)| inode.is_directory()) {
+        let stored_trees = super::list_entry_trees(view, directory).unwrap().unwrap();
+        let stored_trees = Vec::from_iter(stored_trees.into_iter().rev().map(QuotaSubject::Tree));
+        assert_eq!(stored_trees, list_trees(view, directory).unwrap());
+    }
+}
+
 #[test]
 fn usage_equals_that_of_a_walk() {
     let mut errors = Vec::new();
@@ -120,11 +133,13 @@ fn usage_equals_that_of_a_walk() {
                 }
                 (reply, _) => errors.extend(reply.err()),
             }
+            assert_stored_trees_are_exact(&view);
         }
         apply_change(&mut view, Change::DeleteOrphans((0..600).map(FileId).collect())).unwrap();
         while build_report(&view, None).unwrap().is_counting {
             apply_change(&mut view, Change::CountQuotaUsage { after: FileId::default() }).unwrap();
         }
+        assert_stored_trees_are_exact(&view);
         let quotas = build_report(&view, None).unwrap().quotas.into_iter();
         let usage = quotas.map(|quota| (quota.subject, (quota.used_bytes, quota.file_count)));
         let usage = BTreeMap::from_iter(usage.filter(|(_, usage)| *usage != (0, 0)));

@@ -1,12 +1,16 @@
 //! The boundaries of quota trees, and the count of the files that precede a quota.
 
+use std::collections::BTreeMap;
+
 use stripefs_consensus::{Transaction, View};
+use stripefs_controller_state::get_cluster_version;
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::{FileError, QuotaSubject};
 
 use super::charge::{list_entry_trees, update_charges, update_orphan_charges};
-use super::record::{QuotaRecord, has_limits};
+use super::record::{QuotaRecord, has_limits, is_counting};
 use crate::failure::{Result, require_condition};
+use crate::namespace::depth::is_too_deep;
 use crate::namespace::directory::list_entries;
 use crate::namespace::get_inode;
 use crate::state::tables::{ORPHAN_PARENTS, UNCOUNTED_DIRECTORIES};
@@ -30,10 +34,45 @@ pub(crate) fn list_trees(view: &dyn View, mut file: FileId) -> Result<Vec<QuotaS
 /// Precedes a hard link, or the move of a directory, from one directory to another. A file has one charge, and the
 /// usage below a directory is unknown.
 pub(crate) fn check_same_trees(view: &dyn View, source: FileId, destination: FileId) -> Result<()> {
-    let is_same = source == destination
-        || !has_limits(view)?
-        || list_trees(view, source)? == list_trees(view, destination)?;
+    if source == destination || !has_limits(view)? {
+        return Ok(());
+    }
+    let mut stored_trees = None;
+    if get_cluster_version(view)?.is_current() {
+        if !is_counting(view)? {
+            stored_trees = list_entry_trees(view, source)?.zip(list_entry_trees(view, destination)?);
+        }
+        for directory in [source, destination].into_iter().filter(|_| stored_trees.is_none()) {
+            require_condition(!is_too_deep(view, directory, FileId::ROOT)?, FileError::NameTooLong)?;
+        }
+    }
+    let is_same = match stored_trees {
+        Some((source_trees, destination_trees)) => source_trees == destination_trees,
+        None => list_trees(view, source)? == list_trees(view, destination)?,
+    };
     require_condition(is_same, FileError::CrossesQuotaTrees)
+}
+
+/// Returns whether [`list_trees`] has a result. `known_results` spares later calls the same ancestors.
+fn is_in_tree(
+    view: &dyn View,
+    mut directory: FileId,
+    known_results: &mut BTreeMap<FileId, bool>,
+) -> Result<bool> {
+    let mut descendants = Vec::new();
+    let result = loop {
+        if let Some(&result) = known_results.get(&directory) {
+            break result;
+        }
+        descendants.push(directory);
+        let has_limit = QuotaRecord::load_record(view, QuotaSubject::Tree(directory))?.has_limit();
+        if has_limit || directory == FileId::ROOT {
+            break has_limit;
+        }
+        directory = get_inode(view, directory)?.get_parent();
+    };
+    known_results.extend(descendants.into_iter().map(|descendant| (descendant, result)));
+    Ok(result)
 }
 
 /// Updates the charges of some entries of the uncounted directories above `after`, which queues their subdirectories.
@@ -43,7 +82,7 @@ pub(crate) fn count_entries(
     mut after: FileId,
     promotes_links: bool,
 ) -> Result<Option<FileId>> {
-    let mut remaining_count = COUNTED_ENTRIES_PER_STEP;
+    let (mut remaining_count, mut known_results) = (COUNTED_ENTRIES_PER_STEP, BTreeMap::new());
     while remaining_count > 0 {
         let Some((directory, cookie)) =
             UNCOUNTED_DIRECTORIES.scan_rows(transaction, &(), Some(&after), 1)?.pop()
@@ -54,7 +93,7 @@ pub(crate) fn count_entries(
         if promotes_links && list_entry_trees(transaction, directory)?.is_some_and(|trees| !trees.is_empty())
         {
             for entry in &entries {
-                promote_charged_link(transaction, entry.file, (directory, entry.cookie))?;
+                promote_charged_link(transaction, entry.file, (directory, entry.cookie), &mut known_results)?;
             }
         }
         update_charges(transaction, entries.iter().map(|entry| entry.file))?;
@@ -74,9 +113,10 @@ fn promote_charged_link(
     transaction: &mut dyn Transaction,
     file: FileId,
     position: (FileId, u64),
+    known_results: &mut BTreeMap<FileId, bool>,
 ) -> Result<()> {
     let mut inode = get_inode(transaction, file)?;
-    if inode.get_parent() != position.0 && list_trees(transaction, inode.get_parent())?.is_empty() {
+    if inode.get_parent() != position.0 && !is_in_tree(transaction, inode.get_parent(), known_results)? {
         inode.promote_link(transaction, position);
         inode.save_inode(transaction);
     }

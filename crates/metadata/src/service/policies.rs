@@ -1,10 +1,9 @@
 //! Runs the policies, and answers the requests about them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::{BoxFuture, join};
@@ -19,8 +18,9 @@ use super::Leader;
 use super::access_times::load_resolution;
 use super::trash::is_orphan;
 use crate::failure::{Failure, Result};
-use crate::namespace::get_path;
+use crate::namespace::depth::{MAX_WALK_DEPTH, is_too_deep};
 use crate::namespace::policy::{Policy, PolicyBatch, RunIdentity, Selector, get_policy, list_policies};
+use crate::namespace::{PathCache, get_path};
 use crate::state::Change;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -87,24 +87,29 @@ impl Leader {
         Some(if is_high { used_bytes.saturating_sub(get_watermark(low_percent)) } else { 0 })
     }
 
-    /// Omits the files that are in use.
+    /// Omits the files that are in use. Returns `None` for a cursor beyond the depth limit, since each page reads all ancestors.
     async fn scan_page(
         &self,
         policy: &Policy,
         now: Timestamp,
         cursor: Option<SearchCursor>,
-    ) -> Result<PolicyPage> {
+    ) -> Result<Option<PolicyPage>> {
         check_conditions(&policy.rule)?;
         let (policy, controller) = (policy.clone(), self.controller.clone());
         let scan = move |view: &dyn View| {
+            if cursor
+                .map_or(Ok(false), |cursor| is_too_deep(view, cursor.directory, policy.rule.directory))?
+            {
+                return Ok(None);
+            }
             let count_bytes = |record: &_| controller.count_pool_bytes(record, policy.rule.pool.as_ref());
-            Selector::new(view, &policy, now)?.scan_page(view, cursor, count_bytes)
+            Selector::new(view, &policy, now)?.scan_page(view, cursor, count_bytes).map(Some)
         };
-        let mut page = self.read_applied_state(scan).await?;
+        let Some(mut page) = self.read_applied_state(scan).await? else { return Ok(None) };
         self.with_sessions(|table| {
             page.candidates.retain(|candidate| !table.locks.is_locked(candidate.file))
         });
-        Ok(page)
+        Ok(Some(page))
     }
 
     pub async fn preview_policy(
@@ -112,17 +117,16 @@ impl Leader {
         PreviewPolicy { name, cursor }: PreviewPolicy,
     ) -> Result<PolicyPreview> {
         let policy = self.read_applied_rows(move |view| get_policy(view, &name)).await?;
-        let page = self.scan_page(&policy, self.clock.get_time(), cursor).await?;
+        let page = self.scan_page(&policy, self.clock.get_time(), cursor).await?.unwrap_or_default();
         let required_bytes = self.compute_required_bytes(&policy.rule);
         self.read_applied_state(move |view| {
-            let (mut directories, mut paths) = (BTreeMap::<FileId, Bytes>::new(), Vec::new());
+            let (mut cache, mut paths) = (PathCache::default(), Vec::new());
             for PolicyCandidate { parent, name, .. } in &page.candidates {
-                if !directories.contains_key(parent) {
-                    directories.insert(*parent, get_path(view, *parent)?.unwrap_or_default());
-                }
-                let directory = &directories[parent];
-                paths
-                    .push([directory.strip_suffix(b"/").unwrap_or(directory), b"/", &name.0].concat().into());
+                let length_limit = GetPaths::LENGTH_LIMIT.saturating_sub(name.0.len());
+                let directory = cache.get_path_suffix(view, *parent, length_limit)?.unwrap_or_default();
+                paths.push(
+                    [directory.strip_suffix(b"/").unwrap_or(&directory), b"/", &name.0].concat().into(),
+                );
             }
             Ok(PolicyPreview { page, paths, required_bytes })
         })
@@ -224,6 +228,13 @@ impl Leader {
             let page = self.scan_page(policy, identity.start_time, cursor).await?;
             self.runtime.sleep(PAUSE_FACTOR * (self.runtime.get_boot_time() - start_time)).await;
             drop(guard);
+            let Some(page) = page else {
+                let directory = cursor.map_or(policy.rule.directory, |cursor| cursor.directory);
+                run.error = Some(format!(
+                    "it has skipped the directory with ID {directory}, which is more than {MAX_WALK_DEPTH} levels deep"
+                ));
+                continue;
+            };
             cursors.extend(page.cursors.iter().copied().map(Some));
             match &mut selection {
                 Some(selection) => selection.add_page(page),

@@ -338,3 +338,30 @@ async fn a_purge_with_the_rounded_size_of_version_5_is_refused() {
         setup.add_policy(name, build_rule(size)).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_run_reports_a_directory_beyond_the_depth_limit_and_handles_all_others() {
+    let setup = Setup::start().await;
+    let (mut directory, mut parents) = (setup.shared, Vec::new());
+    for depth in 1..=4200 {
+        let create_entry = |name, new_file| setup.client.create_entry(ROOT, directory, name, 0o755, new_file);
+        if depth == 4096 || depth == 4200 {
+            create_entry(b"file", NewFile::Regular { striping: None }).await.unwrap();
+            parents.push(directory);
+        }
+        directory = create_entry(b"d", NewFile::Directory).await.unwrap().file;
+    }
+    setup.write_old_file("later").await;
+    sleep_seconds(5).await;
+    setup.add_policy("purge", setup.build_rule(PolicyAction::Purge, 1)).await.unwrap();
+    let count_entries =
+        async |directory| setup.client.list_directory(ROOT, directory, false).await.unwrap().len();
+    wait_until("the files within the limit are purged", async || {
+        count_entries(setup.shared).await + count_entries(parents[0]).await == 2
+    })
+    .await;
+    sleep_seconds(10).await;
+    assert_eq!(count_entries(parents[1]).await, 2);
+    let error = setup.get_status().await.last_run.unwrap().error.unwrap();
+    assert!(error.contains("more than 4096 levels deep"), "{error}");
+}

@@ -19,7 +19,7 @@ use stripefs_protocol::metadata::*;
 use super::access_times::compute_resolution;
 use super::inode::EntryPosition;
 use super::unlink::unlink_entry;
-use super::{Inode, describe_file, find_entry, get_inode};
+use super::{Inode, PathCache, find_entry, get_inode};
 use crate::failure::{Result, require_condition};
 use crate::state::tables::{INODES, MOVE_TIMES, POLICIES, PURGED_FILES};
 
@@ -244,7 +244,7 @@ pub(crate) fn apply_policy(
     // After a step back of the clock, `start_time` is in the future, and a file that was just changed would seem old.
     let mut selector = Selector::for_command(transaction, &policy, identity.start_time.min(now))?;
     get_inode(transaction, policy.rule.directory)?;
-    let mut files = Vec::new();
+    let (mut files, mut paths) = (Vec::new(), PathCache::default());
     // The callee needs none, since this command runs once.
     let id = RequestId { client: ClientId(0), number: 0, watermark: 0 };
     for (parent, name, file) in batch {
@@ -270,7 +270,7 @@ pub(crate) fn apply_policy(
             action => {
                 let is_archive = *action == PolicyAction::Archive;
                 let action = if is_archive { ArchiveAction::Archive } else { ArchiveAction::Release };
-                let description = describe_file(transaction, file, now)?;
+                let description = paths.describe_file(transaction, file, now)?;
                 let request = StartArchiveAction { id, file, action, bandwidth_limit };
                 start_archive_action(transaction, &request, description).map(drop)
             }
