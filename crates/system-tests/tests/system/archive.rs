@@ -192,6 +192,7 @@ async fn a_read_waits_neither_for_slots_nor_for_the_queue() {
     fixture.file.write_at(SIZE, create_data(1, SIZE)).await.unwrap();
     let administration = fixture.client.get_administration();
     fixture.archive_and_release().await;
+    let mut other_files = Vec::new();
     for index in 0..12 {
         let options = OpenOptions {
             striping: Some(Striping::new(UNIT, StripeCount::All)),
@@ -203,7 +204,11 @@ async fn a_read_waits_neither_for_slots_nor_for_the_queue() {
             let id = administration.start_archive_action(other.get_id(), action, None).await.unwrap();
             fixture.wait_for_migration(id).await.unwrap();
         }
-        fixture.client.start_restore(other.get_id(), Some(1)).await.unwrap();
+        other_files.push(other.get_id());
+    }
+    for file in other_files {
+        // With a lower limit it would count as a small copy.
+        fixture.client.start_restore(file, Some(33 * UNIT)).await.unwrap();
     }
     administration.call_with_id(|id| PauseMigrations { id, ids: None, is_paused: true }).await.unwrap();
     fixture.start_action(ArchiveAction::Archive).await;
