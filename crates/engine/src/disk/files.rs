@@ -8,6 +8,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags, retry_on_intr};
@@ -137,6 +138,24 @@ impl SystemDirectory {
     }
 }
 
+/// An error in the write path fails the target until its restart, and a lack of descriptors is no fault of the disk.
+fn wait_for_descriptor<T>(mut open: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    const RETRY_DELAY: Duration = Duration::from_millis(10);
+    const TIMEOUT: Duration = Duration::from_secs(600);
+    let start_time = Instant::now();
+    loop {
+        match open() {
+            Err(error)
+                if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE))
+                    && start_time.elapsed() < TIMEOUT =>
+            {
+                std::thread::sleep(RETRY_DELAY)
+            }
+            result => return result,
+        }
+    }
+}
+
 fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
@@ -150,7 +169,7 @@ impl Directory for SystemDirectory {
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(self.open_with_flags(name, OFlags::CREATE)?)
+        Ok(wait_for_descriptor(|| self.open_with_flags(name, OFlags::CREATE))?)
     }
 
     fn open_direct_file(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
@@ -159,7 +178,7 @@ impl Directory for SystemDirectory {
         if !(1..=BATCH_ALIGNMENT).contains(&status.stx_dio_offset_align.into()) {
             return Ok(None);
         }
-        Ok(Some(self.open_with_flags(name, OFlags::DIRECT)?))
+        Ok(Some(wait_for_descriptor(|| self.open_with_flags(name, OFlags::DIRECT))?))
     }
 
     fn read_direct(&self, name: &str, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {
@@ -311,5 +330,17 @@ impl File for fs::File {
 
     fn evict_cache(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(self, 0, None, Advice::DontNeed)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lack_of_descriptors_is_awaited() {
+        let mut errors = [Errno::MFILE, Errno::NFILE, Errno::IO].into_iter();
+        let result = wait_for_descriptor(|| errors.next().map_or(Ok(()), |errno| Err(errno.into())));
+        assert_eq!(Errno::from_io_error(&result.unwrap_err()), Some(Errno::IO));
     }
 }

@@ -207,8 +207,25 @@ impl Source for ImportedSource {
 mod tests {
     use futures::FutureExt;
     use parking_lot::RwLock;
+    use stripefs_source_tree::{PosixTree, SourceTree};
 
     use super::*;
+
+    #[tokio::test]
+    async fn all_sources_together_cache_a_bounded_number_of_files() {
+        let limits = ImportLimits::new(Runtime::from_tokio(tokio::runtime::Handle::current()));
+        let path = SourcePath { root: env!("CARGO_MANIFEST_DIR").into(), relative: "Cargo.toml".into() };
+        let version = PosixTree.open_file(&path).unwrap().get_version().unwrap();
+        let source = SourceFile { import: Default::default(), path, version };
+        let cache_file = |root| {
+            limits.get_source_limits(&[root]).cache_file(VerifiedFile::open(&PosixTree, &source).unwrap())
+        };
+        let files = Vec::from_iter((0..8).cycle().take(1000).map(cache_file));
+        assert_eq!(
+            files.iter().filter(|cached| cached.file.strong_count() > 0).count(),
+            MAX_CACHED_FILE_COUNT
+        );
+    }
 
     #[test]
     fn hung_sources_delay_no_other_and_take_a_bounded_number_of_threads() {
