@@ -29,13 +29,15 @@ pub enum Condition {
     /// The same for deletions of copies.
     TierDeletionFailed,
     BackupFailed,
+    /// A stored file record is unusable.
+    InvalidRecord,
 }
 
 impl Condition {
     /// Returns how long a report stays valid, or `None` if it does until it is removed.
     fn get_lifetime(&self) -> Option<Duration> {
         match self {
-            Self::DrainBlocked(_) | Self::RepairBlocked => Some(BLOCKER_LIFETIME),
+            Self::DrainBlocked(_) | Self::RepairBlocked | Self::InvalidRecord => Some(BLOCKER_LIFETIME),
             Self::PoolShortage(_) => Some(POOL_SHORTAGE_LIFETIME),
             Self::TierOutage | Self::TierUploadFailed | Self::TierDeletionFailed => Some(OUTAGE_LIFETIME),
             Self::BackupFailed => None,

@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use stripefs_consensus::{ConsensusError, ReplicatedStore, StoreError, View, decode_value};
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::archive::TierRecord;
-use stripefs_controller_state::record::tables::{Counters, FILES, SERVERS, TARGET_LINEAGES, TARGETS, TIER};
+use stripefs_controller_state::record::tables::{Counters, SERVERS, TARGET_LINEAGES, TARGETS, TIER};
 use stripefs_controller_state::record::{FileOwner, FileRecord};
 use stripefs_layout::{
     BootTime, ClusterVersion, FileId, Generation, ServerId, SessionId, TargetId, Timestamp,
@@ -273,7 +273,7 @@ impl Controller {
     }
 
     pub(crate) fn load_file(&self, file: FileId) -> Result<FileRecord, MetadataError> {
-        self.read_state(|view, _| FILES.get_row(view, &file))?.ok_or(FileError::StaleHandle.into())
+        self.read_state(|view, _| self.read_record(view, file))?.ok_or(FileError::StaleHandle.into())
     }
 
     pub(crate) fn propose_command(

@@ -26,6 +26,7 @@ mod replica_index;
 mod requests;
 mod routes;
 mod scheduler;
+mod stored_records;
 mod verification;
 
 pub use barrier_check::BarrierCause;

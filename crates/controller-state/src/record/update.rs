@@ -257,9 +257,11 @@ impl<'a> FileUpdate<'a> {
         };
         update_flag(PENDING_FILES, previous.is_pending, current.is_pending);
         update_flag(DAMAGED_FILES, previous.is_damaged, current.is_damaged);
-        counters.object_count = counters.object_count + current.object_count - previous.object_count;
-        counters.degraded_object_count =
-            counters.degraded_object_count + current.degraded_object_count - previous.degraded_object_count;
+        // An invalid stored record may differ from what was counted.
+        counters.object_count =
+            (counters.object_count + current.object_count).saturating_sub(previous.object_count);
+        counters.degraded_object_count = (counters.degraded_object_count + current.degraded_object_count)
+            .saturating_sub(previous.degraded_object_count);
         COUNTERS.put_row(transaction, &(), &counters);
         Ok(())
     }

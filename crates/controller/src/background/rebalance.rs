@@ -321,7 +321,7 @@ fn plan_command(
         {
             continue;
         }
-        let Some(record) = FILES.get_row(view, &identity.file)? else { continue };
+        let Some(record) = controller.find_usable_record(view, identity.file)? else { continue };
         let queued = find_queued_rebalance(view, &record)?;
         let mut earlier_moves =
             queued.map(|(_, report)| report.intent.get_planned_moves().to_vec()).unwrap_or_default();

@@ -69,6 +69,7 @@ async fn scan_files(controller: &Arc<Controller>) -> Result<(), MetadataError> {
         let page = controller.read_state_in_background(move |view, _| {
             let mut rows = FILES.scan_rows(view, &(), cursor.as_ref(), PAGE_SIZE)?;
             let last_file = rows.last().map(|(file, _)| *file);
+            rows.retain(|(file, record)| reader.check_record(*file, record).is_ok());
             rows.retain(|(_, record)| {
                 let (cluster, options) = (reader.cluster.read(), &reader.options);
                 let is_old =

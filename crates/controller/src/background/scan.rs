@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stripefs_consensus::{Key, StoreError, Table, View};
 use stripefs_controller_state::command::Command;
-use stripefs_controller_state::record::tables::{ENDED_MIGRATIONS, FILES, PENDING_FILES};
+use stripefs_controller_state::record::tables::{ENDED_MIGRATIONS, PENDING_FILES};
 use stripefs_layout::FileId;
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_protocol::metadata::MetadataError;
@@ -49,7 +49,7 @@ impl Scanner {
     ) -> Result<u64, MetadataError> {
         let mut file_count = 0;
         loop {
-            let (after, select_file) = (*cursor, select_file.clone());
+            let (after, select_file, reader) = (*cursor, select_file.clone(), self.controller.clone());
             let page = self.controller.read_state_in_background(move |view, _| {
                 let rows = table.scan_rows(view, &prefix, after.as_ref(), PAGE_SIZE)?;
                 let mut files = Vec::new();
@@ -58,7 +58,7 @@ impl Scanner {
                         select_file(view, key, value)?.filter(|file| files.last() != Some(file))
                     {
                         // The reconciler reads on a shared thread, so the record must be in the cache by then.
-                        files.extend(FILES.get_row(view, &file)?.map(|_| file));
+                        files.extend(reader.find_usable_record(view, file)?.map(|_| file));
                     }
                 }
                 Ok((files, rows.last().map(|(key, _)| *key), rows.len()))

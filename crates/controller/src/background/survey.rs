@@ -23,6 +23,7 @@ use tokio::sync::Notify;
 
 use super::{PAGE_SIZE, log_failure};
 use crate::requests::trash::scan_outside_trash;
+use crate::stored_records::find_defect;
 use crate::{Controller, TrashLookup};
 
 /// A status request gets the previous result if a survey takes longer.
@@ -108,6 +109,7 @@ impl Outage {
         for (&file, only_target) in files.range(..=end.unwrap_or(FileId(u64::MAX))) {
             if (only_target.is_none() || PENDING_FILES.get_row(view, &file)?.is_some())
                 && let Some(record) = FILES.get_row(view, &file)?
+                && find_defect(&self.cluster, &record).is_none()
             {
                 visit(file, &record, self.list_needed_targets(file, &record)?);
             }
@@ -121,7 +123,8 @@ impl Outage {
         let (view, mut survey) = (&*self.view, Survey { degraded_object_count, ..Survey::default() });
         let damaged_files = DAMAGED_FILES.scan_rows(view, &(), None, limit)?;
         for &(file, ()) in &damaged_files {
-            let record = FILES.get_row(view, &file)?;
+            let record =
+                FILES.get_row(view, &file)?.filter(|record| find_defect(&self.cluster, record).is_none());
             let object_count = record.map_or(0, |record| count_unrepairable_objects(&self.cluster, &record));
             if (self.is_in_trash)(view, file)? {
                 survey.degraded_object_count = survey.degraded_object_count.saturating_sub(object_count);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use stripefs_consensus::View;
 use stripefs_controller_state::command::Command;
-use stripefs_controller_state::record::tables::{FILES, PENDING_FILES, TARGET_REPLICAS};
+use stripefs_controller_state::record::tables::{PENDING_FILES, TARGET_REPLICAS};
 use stripefs_controller_state::record::{FileRecord, TargetCheck};
 use stripefs_layout::{FileId, ServerId, TargetId};
 use stripefs_planning::cluster::ClusterMap;
@@ -47,7 +47,7 @@ pub async fn run_target_check(
     };
     let reader = controller.clone();
     let select_file = move |view: &dyn View, file: FileId| {
-        let record = FILES.get_row(view, &file)?;
+        let record = reader.find_usable_record(view, file)?;
         Ok(record.filter(|record| fails_check(&reader.cluster.read(), record, target, check)).map(|_| file))
     };
     let scanner = Scanner::new(controller.clone());
@@ -89,7 +89,7 @@ async fn visit_outdated_files(
             let rows = TARGET_REPLICAS.scan_rows(view, &target, cursor.as_ref(), PAGE_SIZE)?;
             let mut candidates = Vec::new();
             for &((_, (file, replica)), ()) in &rows {
-                let Some(record) = FILES.get_row(view, &file)? else { continue };
+                let Some(record) = reader.find_usable_record(view, file)? else { continue };
                 let is_unproven = record.objects.iter().any(|object| {
                     object.list_members().any(|member| member.id == replica && member.is_complete)
                         && awaits_comparison(&reader.cluster.read(), object, target)

@@ -11,7 +11,7 @@ use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::file::{FileChange, UpdateFile};
 use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::record::FileRecord;
-use stripefs_controller_state::record::tables::{FILES, MIGRATIONS};
+use stripefs_controller_state::record::tables::MIGRATIONS;
 use stripefs_layout::{BootTime, FileId};
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_planning::hash::hash_pair;
@@ -155,7 +155,7 @@ impl ReconcilerTask {
         };
         let (controller, file) = (self.controller.clone(), self.reconciler.file);
         let snapshot = controller.read_state(|view, counters| {
-            let Some(record) = FILES.get_row(view, &file)? else { return Ok(None) };
+            let Some(record) = controller.read_record(view, file)? else { return Ok(None) };
             let first_queued = match record.queued_migrations.first() {
                 Some(id) => MIGRATIONS.get_row(view, id)?.map(|report| (*id, report.intent)),
                 None => None,

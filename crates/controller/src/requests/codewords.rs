@@ -6,7 +6,6 @@ use std::sync::Arc;
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::file::{FileChange, UpdateFile};
 use stripefs_controller_state::migration::MigrationChange;
-use stripefs_controller_state::record::tables::FILES;
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, RepackCause, SyncReason};
 use stripefs_layout::{Epoch, FileId, ObjectId, ShardId};
 use stripefs_protocol::metadata::{MetadataError, Problem, ProblemReport, ReportProblems};
@@ -52,7 +51,7 @@ impl Controller {
         ListSharedSlices { file, object: first, offset }: ListSharedSlices,
         shard: Option<ShardId>,
     ) -> Result<Option<SharedSlicePage>, MetadataError> {
-        let Some(record) = self.read_state(|view, _| FILES.get_row(view, &file))? else { return Ok(None) };
+        let Some(record) = self.read_state(|view, _| self.read_record(view, file))? else { return Ok(None) };
         let first_shard = record.list_live_shards().next().map(|(_, shard)| shard.id);
         if first_shard.is_none() || shard.is_some_and(|shard| Some(shard) != first_shard) {
             return Ok(None);
@@ -89,7 +88,7 @@ impl Controller {
         request: &VerifyCodewords,
     ) -> Result<Option<(FileRecord, CodewordCheck)>, MetadataError> {
         let &VerifyCodewords { file, object: id, offset, depth } = request;
-        let load_record = || self.read_state(|view, _| FILES.get_row(view, &file));
+        let load_record = || self.read_state(|view, _| self.read_record(view, file));
         for _ in 0..MAX_ATTEMPT_COUNT {
             let Some(record) = load_record()? else { return Ok(None) };
             let Some(object) = record.find_object(id) else { return Ok(None) };

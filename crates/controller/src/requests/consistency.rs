@@ -64,10 +64,11 @@ fn lacks_history(object: &ObjectRecord) -> bool {
 
 /// Returns the object, if the replica is its primary, and may hold references or lacks a part of the history.
 fn find_referring_object(
+    controller: &Controller,
     view: &dyn View,
     (file, replica): (FileId, ReplicaId),
 ) -> Result<Option<ObjectRecord>, StoreError> {
-    let Some(record) = FILES.get_row(view, &file)? else { return Ok(None) };
+    let Some(record) = controller.read_record(view, file)? else { return Ok(None) };
     Ok(list_referring_objects(record).find(|object| object.get_primary().id == replica))
 }
 
@@ -159,9 +160,11 @@ impl Controller {
         self: &Arc<Self>,
         ListReferringPrimaries { after }: ListReferringPrimaries,
     ) -> Result<ReferringPrimaries, MetadataError> {
+        let reader = self.clone();
         self.read_state_in_background(move |view, _| {
             let mut page = ReferringPrimaries::default();
             for (file, record) in FILES.scan_rows(view, &(), after.as_ref(), PAGE_SIZE)? {
+                reader.check_record(file, &record)?;
                 page.primaries.extend(list_referring_objects(record).map(|object| {
                     let primary = object.get_primary();
                     (
@@ -276,9 +279,10 @@ impl Controller {
         offset: Option<u64>,
         repairs: bool,
     ) -> Result<CheckedPage, CheckError> {
+        let reader = self.clone();
         let search = self.read_state_in_background(move |view, _| {
             if let Some(key) = after.filter(|_| offset.is_some()) {
-                return Ok(Some((key, find_referring_object(view, key)?)));
+                return Ok(Some((key, find_referring_object(&reader, view, key)?)));
             }
             let rows = TARGET_REPLICAS.scan_rows(
                 view,
@@ -287,7 +291,7 @@ impl Controller {
                 PAGE_SIZE,
             )?;
             for &((_, key), ()) in &rows {
-                if let Some(object) = find_referring_object(view, key)? {
+                if let Some(object) = find_referring_object(&reader, view, key)? {
                     return Ok(Some((key, Some(object))));
                 }
             }

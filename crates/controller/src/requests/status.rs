@@ -50,7 +50,9 @@ impl Controller {
         let (suspension, shared_domain_servers) = (self.get_suspension(), self.list_shared_domain_servers());
         let now = self.runtime.get_boot_time();
         let unavailable_pools = self.conditions.list_unavailable_pools(now);
-        let repair_blocker = self.conditions.get_reason(&Condition::RepairBlocked, now);
+        let repair_blocker = [Condition::RepairBlocked, Condition::InvalidRecord]
+            .iter()
+            .find_map(|condition| self.conditions.get_reason(condition, now));
         let is_in_trash = self.is_in_trash;
         let mut pools = self.cluster.read().pools.clone();
         pools.retain(|_, pool| pool.space.is_near_limit());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use stripefs_consensus::{StoreError, View};
-use stripefs_controller_state::record::tables::{FILES, TARGET_REPLICAS};
+use stripefs_controller_state::record::tables::TARGET_REPLICAS;
 use stripefs_controller_state::record::{
     FileRecord, GroupRecord, ObjectRecord, Replica, ShardLocation, ShardRecord,
 };
@@ -81,7 +81,7 @@ impl Controller {
         let (cluster, mut spare_pools, mut blockers) =
             (self.get_confirmed_cluster(), BTreeMap::new(), Vec::new());
         for &file in files {
-            let Some(record) = FILES.get_row(view, &file)? else { continue };
+            let Some(record) = self.find_usable_record(view, file)? else { continue };
             let min_copies = record.get_min_copy_count(self.options.min_copies);
             let seal_end = record.load_seal_end(view, file)?;
             let blocker =

@@ -6,7 +6,6 @@ use std::time::Duration;
 use stripefs_consensus::{StoreError, View};
 use stripefs_controller_state::record::FileRecord;
 use stripefs_controller_state::record::rebalance::scale_bytes;
-use stripefs_controller_state::record::tables::FILES;
 use stripefs_layout::{BootTime, FileId, TargetId};
 use stripefs_planning::cluster::{ClusterMap, USAGE_DELAY_TICKS};
 use stripefs_planning::object_sizes::ObjectSizes;
@@ -123,7 +122,7 @@ impl Controller {
         let requests = std::mem::take(&mut self.trash.shortages.lock().requests);
         let mut pending_release = self.cluster.read().get_pending_frees();
         for file in self.list_discarded_files().into_iter().filter(|&file| !self.has_stale_copies(file)) {
-            let record = FILES.get_row(view, &file)?;
+            let record = self.find_usable_record(view, file)?;
             record
                 .into_iter()
                 .for_each(|record| pending_release.add_reservations(&compute_release(record, 0)));
@@ -146,7 +145,7 @@ impl Controller {
                     (candidates, releases) = (Vec::new(), Vec::new());
                     for (file, charged_bytes) in list_trash(count)? {
                         if let Some(record) =
-                            FILES.get_row(view, &file)?.filter(|_| !evicted_files.contains(&file))
+                            self.find_usable_record(view, file)?.filter(|_| !evicted_files.contains(&file))
                         {
                             candidates.push(file);
                             releases.push(compute_release(record, charged_bytes));

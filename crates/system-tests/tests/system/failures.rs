@@ -1,6 +1,7 @@
 //! Retries, deadlines and timeouts.
 
 mod data_links;
+mod invalid_records;
 mod lost_history;
 mod object_health;
 mod overloaded_primaries;
