@@ -1,6 +1,6 @@
 //! The layout locks on each file, and the orphans that wait for their release.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefs_layout::{BootTime, FileId, Generation, SessionId, Timestamp};
@@ -50,7 +50,7 @@ pub(crate) struct LayoutLockIndex {
     /// Requests that create and open a file, whose ID is not known yet.
     pending_creates: BTreeSet<GrantId>,
     /// Each with the last request that could be its creator.
-    orphan_candidates: Vec<(FileId, GrantId)>,
+    orphan_candidates: VecDeque<(FileId, GrantId)>,
     locked_orphans: FxHashSet<FileId>,
     /// The number of expired or unreasserted sessions for which each file is retained.
     retention_counts: FxHashMap<FileId, usize>,
@@ -290,7 +290,7 @@ impl LayoutLockIndex {
     }
 
     pub fn add_orphan(&mut self, file: FileId) {
-        self.orphan_candidates.push((file, self.last_grant));
+        self.orphan_candidates.push_back((file, self.last_grant));
     }
 
     /// Returns up to `limit` orphans that nobody has open, and refuses to lock them until `end_deletion`.
@@ -299,7 +299,7 @@ impl LayoutLockIndex {
         let ready_count = self.orphan_candidates.partition_point(|(_, grant)| *grant < first_create);
         let mut files = Vec::new();
         let mut examined_count = 0;
-        for &(file, _) in &self.orphan_candidates[..ready_count] {
+        for &(file, _) in self.orphan_candidates.range(..ready_count) {
             if files.len() == limit {
                 break;
             }
