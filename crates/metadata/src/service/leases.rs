@@ -93,6 +93,7 @@ impl Conflicts {
             | Change::SetFileLock { .. }
             | Change::OpenSession { .. }
             | Change::EndSession(_)
+            | Change::ReleaseSessionLocks(_)
             | Change::EvictSession(_)
             | Change::RecordSilences(_)
             | Change::SetQuota(_)

@@ -10,6 +10,7 @@ use stripefs_protocol::metadata::{ClientDescription, CloseSession, OpenSession, 
 use super::Leader;
 use crate::failure::Result;
 use crate::state::Change;
+use crate::state::sessions::list_next_unlocked_files;
 use crate::state::tables::SESSIONS;
 
 /// How often a renewal checks whether the end of its session's silence has been committed.
@@ -152,6 +153,14 @@ impl Leader {
     }
 
     pub async fn end_session(&self, session: SessionId) -> Result<()> {
+        // One command for all locks would delay every other change for seconds.
+        while self.controller.get_cluster_version().is_current()
+            && !self.read_applied_state(move |view| list_next_unlocked_files(view, session)).await?.is_empty()
+        {
+            for file in self.commit_change::<Vec<FileId>>(Change::ReleaseSessionLocks(session)).await? {
+                self.wake_lock_waiters(file).await?;
+            }
+        }
         let unlocked_files: Vec<FileId> = self.commit_change(Change::EndSession(session)).await?;
         let is_closed = self.with_sessions(|table| table.remove_session(session));
         self.leases.table.lock().remove_session(session);

@@ -150,6 +150,8 @@ pub(crate) enum Change {
     /// The first half of `DeleteOrphans`, which leaves only the data.
     DeleteOrphanInodes(Vec<FileId>),
     SetTrashRetention(Duration),
+    /// One step before the `EndSession` of a session with many locks. Returns the unlocked files.
+    ReleaseSessionLocks(SessionId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -256,6 +258,7 @@ impl Change {
             Self::BeginTerm { .. }
             | Self::OpenSession { .. }
             | Self::EndSession(_)
+            | Self::ReleaseSessionLocks(_)
             | Self::EvictSession(_)
             | Self::RecordSilences(_)
             | Self::DeleteOrphans(_)
@@ -464,6 +467,9 @@ fn apply_change(
             encode_response(sessions::open_session(transaction, request, credential_name))
         }
         Change::EndSession(session) => encode_response(sessions::end_session(transaction, session)),
+        Change::ReleaseSessionLocks(session) => {
+            encode_response(sessions::release_locks(transaction, session))
+        }
         Change::EvictSession(session) => encode_response(sessions::evict_session(transaction, session)),
         Change::RecordSilences(silences) => encode_response(sessions::record_silences(transaction, silences)),
         Change::DeleteOrphans(files) => encode_response(
@@ -558,7 +564,7 @@ fn apply_once(
             matches!(change, Change::BeginTerm { .. }),
         )?;
     }
-    if new_request.is_some() || matches!(change, Change::EndSession(_)) {
+    if new_request.is_some() || matches!(change, Change::EndSession(_) | Change::ReleaseSessionLocks(_)) {
         clock::advance_record(transaction, time)?;
     }
     let is_limited = change.is_limited_by_quotas();

@@ -9,10 +9,12 @@ use stripefs_protocol::metadata::{ClientDescription, MetadataError, OpenSession}
 
 use super::lock_index::delete_session_locks;
 use super::open_files::delete_open_files;
-use super::tables::{LOCKED_FILES, SESSIONS, update_counters};
+use super::tables::{LOCKED_FILES, SESSION_LOCK_COUNTS, SESSIONS, update_counters};
 use crate::failure::Result;
 
 const MAX_SESSION_COUNT: u64 = 100_000;
+/// A command releases the locks of whole files, until it has reached this many.
+const LOCKS_PER_STEP: u32 = 4096;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SessionRecord {
@@ -77,6 +79,35 @@ pub(crate) fn evict_session(
     record.is_evicted = true;
     SESSIONS.put_row(transaction, &session, &record);
     Ok(Some(record.description))
+}
+
+/// Returns the files of the next [`release_locks`]. There are none if [`end_session`] can release all locks.
+pub(crate) fn list_next_unlocked_files(view: &dyn View, session: SessionId) -> Result<Vec<FileId>> {
+    let (mut files, mut lock_count) = (Vec::new(), 0);
+    for ((_, file), count) in
+        SESSION_LOCK_COUNTS.scan_rows(view, &session, None, LOCKS_PER_STEP as usize + 1)?
+    {
+        if lock_count >= LOCKS_PER_STEP {
+            return Ok(files);
+        }
+        files.push(file);
+        lock_count += count;
+    }
+    Ok(Vec::new())
+}
+
+/// Releases a part of the locks. It evicts the session, so that no later leader renews it without them.
+pub(crate) fn release_locks(transaction: &mut dyn Transaction, session: SessionId) -> Result<Vec<FileId>> {
+    let Some(mut record) = SESSIONS.get_row(transaction, &session)? else { return Ok(Vec::new()) };
+    let files = list_next_unlocked_files(transaction, session)?;
+    for &file in &files {
+        delete_session_locks(transaction, session, file)?;
+        LOCKED_FILES.delete_row(transaction, &(session, file));
+    }
+    record.is_evicted = true;
+    record.locked_file_count = record.locked_file_count.saturating_sub(files.len() as u32);
+    SESSIONS.put_row(transaction, &session, &record);
+    Ok(files)
 }
 
 /// Deletes the session if it exists, and returns the files on which it held file locks.

@@ -227,3 +227,36 @@ async fn thousands_of_waiters_for_the_last_of_many_locks_do_not_occupy_the_leade
     // This takes a fraction of a second. Comparing all waiters with all locks for each request takes minutes.
     assert!(start_time.elapsed() < 30 * SECOND);
 }
+
+#[tokio::test(start_paused = true)]
+async fn many_locks_are_released_in_steps_after_which_no_leader_renews_their_session() {
+    let fixture = Fixture::start();
+    let [holder, other, _] = open_sessions(&fixture).await;
+    let mut files = Vec::new();
+    for index in 0..3 {
+        let file = fixture.create_file(ROOT, &index.to_string()).await;
+        for offset in 0..4096 {
+            let lock = build_lock(holder, Exclusive, 2 * offset..2 * offset + 1);
+            fixture.call(SetFileLock { id: fixture.allocate_id(), file, lock, waits: false }).await.unwrap();
+        }
+        files.push(file);
+    }
+    let count_locked_files = async || {
+        let tests = files
+            .iter()
+            .map(|&file| fixture.call(TestFileLock { file, lock: build_lock(other, Shared, 0..1) }));
+        futures::future::try_join_all(tests).await.unwrap().iter().flatten().count()
+    };
+    fixture.cluster.set_commit_latency(SECOND);
+    let _close = fixture.call(CloseSession { session: holder });
+    sleep(SECOND * 3 / 2).await;
+    fixture.cluster.set_commit_latency(Default::default());
+    fixture.change_leader();
+    assert!(matches!(count_locked_files().await, 1..=2));
+    assert_eq!(fixture.reassert_locks(holder, &[]).await.err(), Some(MetadataError::SessionExpired(holder)));
+    for _ in 0..60 {
+        fixture.reassert_locks(other, &[]).await.unwrap();
+        sleep(SECOND).await;
+    }
+    assert_eq!(count_locked_files().await, 0);
+}
