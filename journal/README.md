@@ -86,6 +86,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Recovering from the loss of all metadata disks](metadata-recovery.md)
 - [One cluster clock for file times](cluster-clock.md)
 - [A restore decides on positive evidence](restore-decisions.md)
+- [Deep trees](deep-trees.md)
 
 ## Space and the archive
 
@@ -100,6 +101,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Import](import.md)
 - [A verified copy is tied to the tier that reads will use](tier-identity.md)
 - [Tier requests follow the tier's rate](tier-rate.md)
+- [Repeating silent S3 requests](tier-repetitions.md)
 - [Verifying before a release, and restoring fragmented files](release-verification.md)
 
 ## The mount
