@@ -2,11 +2,9 @@
 
 import os
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from clients_support import USER_ID, start_process
-from local_cluster import write_file
 from mount_support import BINARY_PATH
 
 OTHER_USER_ID = USER_ID + 1
