@@ -8,6 +8,7 @@ use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::thread::JoinHandle;
 
 use stripefs_protocol::metadata::{DiskIdentity, FinalCounter};
 
@@ -61,13 +62,31 @@ pub fn list_final_counters(disks: &[u128]) -> Vec<FinalCounter> {
     list_records().map(|(_, counter, _)| counter).filter(|counter| disks.contains(&counter.disk)).collect()
 }
 
-/// Deletes the records that the current registration of `disks` has replaced, and those of deleted targets.
-pub fn delete_unused_records(disks: &[u128]) {
+/// Deletes the records that the current registration of `disks` has replaced, and in the background those of deleted
+/// targets. A lookup of any other target can hang, so that of the server's own `targets` is not tried.
+pub fn delete_unused_records(disks: &[u128], targets: &[PathBuf]) {
+    let targets = Vec::from_iter(targets.iter().flat_map(std::path::absolute));
+    let mut records = Vec::new();
     for (path, counter, directory) in list_records() {
-        if disks.contains(&counter.disk) || directory.try_exists().is_ok_and(|exists| !exists) {
+        if disks.contains(&counter.disk) {
             _ = fs::remove_file(path);
+        } else if !targets.contains(&directory) {
+            records.push((path, directory));
         }
     }
+    delete_in_background(records, |directory| directory.try_exists().is_ok_and(|exists| !exists));
+}
+
+/// Deletes each record for whose target's directory `is_missing` holds.
+fn delete_in_background(
+    records: Vec<(PathBuf, PathBuf)>,
+    is_missing: impl Fn(&Path) -> bool + Send + 'static,
+) -> JoinHandle<()> {
+    std::thread::spawn(move || {
+        for (path, _) in records.into_iter().filter(|(_, directory)| is_missing(directory)) {
+            _ = fs::remove_file(path);
+        }
+    })
 }
 
 impl CounterRecord {
@@ -89,5 +108,25 @@ impl CounterRecord {
         if self.file.write_all_at(&durable_counter.to_le_bytes(), 0).is_err() {
             _ = fs::remove_file(&self.path);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn the_lookup_of_a_hung_directory_does_not_block_the_caller() {
+        let directory = tempfile::tempdir().unwrap();
+        let (record, (sender, receiver)) = (directory.path().join("record"), std::sync::mpsc::channel());
+        fs::write(&record, "").unwrap();
+        let is_missing = move |_: &Path| receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+        let thread = delete_in_background(vec![(record.clone(), "target".into())], is_missing);
+        assert!(record.exists());
+        sender.send(true).unwrap();
+        thread.join().unwrap();
+        assert!(!record.exists());
     }
 }

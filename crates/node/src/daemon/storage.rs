@@ -3,6 +3,7 @@
 mod pending_targets;
 mod target_probe;
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use stripefs_runtime::Runtime;
 use stripefs_storage::{StorageOptions, StorageServer};
 
 use self::pending_targets::PendingTargets;
-use self::target_probe::count_sharing_targets;
+use self::target_probe::{TargetDevice, count_sharing_targets};
 use super::counter_record::{CounterRecord, delete_unused_records, list_final_counters};
 use super::learned_settings::{load_learned_settings, save_revoked_names};
 use super::{
@@ -40,13 +41,14 @@ const DETACH_TIMEOUT: Duration = Duration::from_secs(6);
 /// The controller repairs the replicas of a target that is left out, and `status` reports it. Any other
 /// error is a mistake of the operator, which must not cost a repair.
 fn open_targets(
-    directories: Vec<PathBuf>,
+    devices: Vec<TargetDevice>,
     options: DiskOptions,
     flash: Option<(FlashOptions, MountCheck)>,
     pending: &mut PendingTargets,
 ) -> Result<Vec<(PathBuf, Arc<DiskStore>)>> {
-    let results = pending.run_step(directories.clone(), move |directory| {
-        let target_count = count_sharing_targets(&directories, directory);
+    let directories = devices.iter().map(|(directory, _)| directory.clone()).collect();
+    let results = pending.run_step(directories, move |directory| {
+        let target_count = count_sharing_targets(&devices, directory);
         DiskStore::open_with_share(directory, options, target_count, flash.clone())
     });
     let has_intact_target = results.iter().any(|(_, result)| result.is_ok());
@@ -81,20 +83,22 @@ fn describe_flash(configuration: &Configuration) -> Option<(FlashOptions, MountC
 fn partition_targets(
     configuration: &Configuration,
     pending: &mut PendingTargets,
-) -> Result<(Vec<PathBuf>, Vec<anyhow::Error>)> {
+) -> Result<(Vec<TargetDevice>, Vec<anyhow::Error>)> {
     let record = DiskRecord::load(configuration.get_directory())?;
     let check_existence = move |target: &Path| {
         record.check_mounted(target).map(|()| match std::fs::metadata(target) {
-            Ok(status) => status.is_dir(),
-            Err(error) => !matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR | libc::EACCES)),
+            Ok(status) => (status.is_dir(), Some(status.dev())),
+            Err(error) => {
+                (!matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR | libc::EACCES)), None)
+            }
         })
     };
     let (mut mounted, mut errors) = (Vec::new(), Vec::new());
     for (target, result) in pending.run_step(configuration.server.targets.clone(), check_existence) {
         match result {
-            Ok(true) => mounted.push(target),
+            Ok((true, device)) => mounted.push((target, device)),
             // Creating it would put the data on the parent's disk when the intended disk is not mounted.
-            Ok(false) => bail!("target {target:?} is not an existing directory"),
+            Ok((false, _)) => bail!("target {target:?} is not an existing directory"),
             Err(error) => {
                 errors.push(anyhow::Error::new(error).context(format!("cannot open target {target:?}")))
             }
@@ -189,7 +193,7 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
     let address = resolve_own_address(address, configuration)?;
     configuration.validate_settings()?;
     let mut pending = PendingTargets::new()?;
-    let (directories, target_errors) = partition_targets(configuration, &mut pending)?;
+    let (devices, target_errors) = partition_targets(configuration, &mut pending)?;
 
     // The allocator turns them off for the whole process, which includes the buffers for direct I/O.
     _ = rustix::thread::disable_transparent_huge_pages(false);
@@ -213,13 +217,16 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
             for error in target_errors {
                 tracing::error!("{error:#}; starting without it");
             }
-            record_directories(configuration.get_directory(), directories.iter().map(PathBuf::as_path));
+            record_directories(
+                configuration.get_directory(),
+                devices.iter().map(|(directory, _)| directory.as_path()),
+            );
             let disk_options = DiskOptions {
                 capacity_bytes: settings.capacity_bytes,
                 write_cache_bytes: settings.write_cache_bytes,
             };
             let flash = describe_flash(configuration);
-            let open = move || (open_targets(directories, disk_options, flash, &mut pending), pending);
+            let open = move || (open_targets(devices, disk_options, flash, &mut pending), pending);
             let (opened, mut pending) = runtime.run_blocking(open).await;
             let mut targets = opened?;
             targets
@@ -264,7 +271,7 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 }
             };
             let server = wait_for_registration(register_targets).await?;
-            delete_unused_records(&list_disk_ids(&targets));
+            delete_unused_records(&list_disk_ids(&targets), &settings.targets);
             targets.iter().for_each(|(directory, disk)| activate_target(disk, directory));
             for (target, (directory, _)) in server.list_target_ids().into_iter().zip(&targets) {
                 tracing::info!(%target, ?directory, "serving a target");

@@ -1,12 +1,14 @@
-//! Inspects the target directories before a storage server opens them.
+//! Compares the target directories before a storage server opens them.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-/// Returns how many of `directories` are on the file system of `directory`.
-pub fn count_sharing_targets(directories: &[PathBuf], directory: &Path) -> u64 {
-    let find_device = |directory: &Path| Some(std::fs::metadata(directory).ok()?.dev());
-    directories.iter().filter(|other| find_device(other) == find_device(directory)).count() as u64
+/// A target's directory, and its device if that is known.
+pub type TargetDevice = (PathBuf, Option<u64>);
+
+/// Returns how many of `targets` are on the file system of `directory`. It asks none of them, since any could hang.
+pub fn count_sharing_targets(targets: &[TargetDevice], directory: &Path) -> u64 {
+    let device = targets.iter().find(|(other, _)| other == directory).and_then(|(_, device)| *device);
+    targets.iter().filter(|(_, other)| *other == device).count() as u64
 }
 
 #[cfg(test)]
@@ -15,7 +17,7 @@ mod tests {
 
     #[test]
     fn targets_share_only_their_own_file_system() {
-        let paths = [std::env::temp_dir(), std::env::temp_dir().join("."), "/proc".into()];
-        assert_eq!(paths.each_ref().map(|path| count_sharing_targets(&paths, path)), [2, 2, 1]);
+        let targets = [("a", 1), ("b", 1), ("c", 2)].map(|(name, device)| (name.into(), Some(device)));
+        assert_eq!(targets.each_ref().map(|(path, _)| count_sharing_targets(&targets, path)), [2, 2, 1]);
     }
 }
