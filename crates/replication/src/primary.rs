@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use stripefs_layout::{BootTime, Epoch, Generation, MIB, Sequence, Timestamp, Version};
+use stripefs_layout::{BootTime, Epoch, Generation, MIB, Sequence, TargetId, Timestamp, Version};
 use stripefs_protocol::coding::Content;
 use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::history::{Data, Entry, Mutation, ObjectAttributes, WriteId, WriteStatus};
@@ -110,6 +110,43 @@ impl Primary {
         local.conditions.is_full.then_some(local.options.location).or(full_member).map(Problem::MemberFull)
     }
 
+    /// Returns whether `request` would store data on a full member.
+    fn lacks_space<T>(&self, local: &LocalReplica<T>, request: &Request<T>) -> bool {
+        self.find_space_problem(local).is_some()
+            && match &request.kind {
+                RequestKind::Mutate(mutation) => {
+                    let needs_space = match mutation.operation {
+                        Operation::Punch { .. } => mutation.exceeds_punch_allowance,
+                        // An overflow completes an append that has checked the space, and that no error can withdraw.
+                        Operation::Extend { .. }
+                        | Operation::CopyOverflow { .. }
+                        | Operation::WatchRange { .. } => false,
+                        _ => true,
+                    };
+                    // A duplicate or a stale request stores nothing, and its client needs the true answer.
+                    needs_space
+                        && request.generation == self.head.generation
+                        && matches!(find_original(local, mutation.id), Ok(None))
+                }
+                // A recoded reference frees more space than it takes.
+                kind => matches!(
+                    kind,
+                    RequestKind::Fill(Mutation::Fill { .. })
+                        | RequestKind::Recode(RecodeRequest::Write { data: Content::Bytes(_), .. })
+                ),
+            }
+    }
+
+    /// Marks the members as full for whose target `is_full` holds, and asks them whether they still are.
+    pub fn mark_full_members<T>(&mut self, local: &mut LocalReplica<T>, is_full: impl Fn(TargetId) -> bool) {
+        for member in
+            self.members.iter_mut().filter(|member| !member.is_full && is_full(member.location.target))
+        {
+            member.is_full = true;
+            member.send_probe(local, self.epoch);
+        }
+    }
+
     pub fn retry_deferred<T>(&mut self, local: &mut LocalReplica<T>, requests: &mut Requests<T>) {
         for deferred in std::mem::take(&mut requests.deferred) {
             self.admit_request(local, requests, deferred.request, deferred.tick_count);
@@ -135,31 +172,7 @@ impl Primary {
             RequestKind::Mutate(_) | RequestKind::Fill(_) | RequestKind::Recode(_) if self.is_provisional => {
                 requests.defer_request(request, Blocker::NotReady, tick_count);
             }
-            RequestKind::Mutate(mutation) => {
-                // An overflow completes an append that has checked the space, and that no error can withdraw.
-                let needs_space = !matches!(
-                    mutation.operation,
-                    Operation::Punch { .. }
-                        | Operation::Extend { .. }
-                        | Operation::CopyOverflow { .. }
-                        | Operation::WatchRange { .. }
-                );
-                // A duplicate or a stale request stores nothing, and its client needs the true answer.
-                if needs_space
-                    && self.find_space_problem(local).is_some()
-                    && request.generation == self.head.generation
-                    && matches!(find_original(local, mutation.id), Ok(None))
-                {
-                    requests.defer_request(request, Blocker::NoSpace, tick_count);
-                } else {
-                    requests.unassigned.push_back(request);
-                }
-            }
-            // A recoded reference frees more space than it takes.
-            RequestKind::Fill(Mutation::Fill { .. })
-            | RequestKind::Recode(RecodeRequest::Write { data: Content::Bytes(_), .. })
-                if self.find_space_problem(local).is_some() =>
-            {
+            _ if self.lacks_space(local, &request) => {
                 requests.defer_request(request, Blocker::NoSpace, tick_count);
             }
             RequestKind::ReadData | RequestKind::ReadReferences | RequestKind::Recode(_)
@@ -167,7 +180,9 @@ impl Primary {
             {
                 requests.defer_request(request, Blocker::NotReady, tick_count);
             }
-            RequestKind::Fill(_) | RequestKind::Recode(_) => requests.unassigned.push_back(request),
+            RequestKind::Mutate(_) | RequestKind::Fill(_) | RequestKind::Recode(_) => {
+                requests.unassigned.push_back(request)
+            }
             RequestKind::ReadData | RequestKind::ReadReferences | RequestKind::ReadAttributes => {
                 // A write that is past its deadline may have been reported as failed, and must not take
                 // effect after a read that began later.
@@ -215,6 +230,10 @@ impl Primary {
             && let Some(request) = requests.unassigned.pop_front()
         {
             match request.kind {
+                // The writes that were queued before it may have filled a member.
+                _ if self.lacks_space(local, &request) => {
+                    requests.defer_request(request, Blocker::NoSpace, 0)
+                }
                 // The fences of a later generation may have voided its fragments.
                 RequestKind::Fill(Mutation::Fill { data: Content::Reference(_), .. })
                     if request.generation < self.head.generation

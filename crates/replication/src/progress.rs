@@ -169,7 +169,7 @@ impl MemberProgress {
         }
     }
 
-    fn send_probe<T>(&mut self, local: &mut LocalReplica<T>, epoch: Epoch) {
+    pub fn send_probe<T>(&mut self, local: &mut LocalReplica<T>, epoch: Epoch) {
         (self.probe_ticks, self.may_retransmit) = (0, true);
         let (sent, committed) = (local.state.get_last_sequence(), local.state.committed.sequence);
         local.send_to_member(self.location, epoch, PrimaryMessage::Probe { sent, committed });

@@ -1,6 +1,6 @@
 //! The state machine's inputs, and the changes between its roles.
 
-use stripefs_layout::{Epoch, Generation};
+use stripefs_layout::{Epoch, Generation, TargetId};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::history::{CommittedPrefix, Entry, Extent, Mutation};
 use stripefs_protocol::metadata::Problem;
@@ -116,6 +116,13 @@ impl<T> Replica<T> {
             let id = (call.original_deadline, call.id.client, call.id.number);
             let deadline = self.requests.extended_deadlines.entry(id).or_default();
             *deadline = call.deadline.time.max(*deadline);
+        }
+    }
+
+    /// Applies what other replicas have learned about full targets. An idle object's last acknowledgements are outdated.
+    pub fn mark_full_members(&mut self, is_full: impl Fn(TargetId) -> bool) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.mark_full_members(&mut self.local, is_full);
         }
     }
 

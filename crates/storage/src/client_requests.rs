@@ -222,6 +222,9 @@ impl Target {
                     driver.replica.record_refusal(mutation);
                     return respond_with_error(token.responder, error);
                 }
+                if let RequestKind::Mutate(mutation) = &mut kind {
+                    driver.apply_full_targets(mutation);
+                }
                 let request = Request {
                     token,
                     route_epoch: access.epoch,

@@ -23,6 +23,7 @@ use crate::node_meter::SenderTable;
 use crate::page_leases::Coordinators;
 use crate::read_only_lease::ReadOnlyLease;
 use crate::registration::SeenMetadata;
+use crate::space::FullTargets;
 
 pub(crate) struct Node {
     pub runtime: Runtime,
@@ -39,6 +40,7 @@ pub(crate) struct Node {
     pub start_time: BootTime,
     pub coordinators: Arc<Coordinators>,
     pub problems: ProblemQueue,
+    pub full_targets: FullTargets,
     pub archive: ArchiveCache,
     /// For the reads of uploads, which the primaries serve as a program's.
     pub upload_credits: Arc<CreditPool>,

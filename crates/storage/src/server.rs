@@ -82,6 +82,7 @@ impl StorageServer {
         let coordinator = CoordinatorId { address: options.address, registration: registration.epoch };
         let link = Link::start(&runtime, options.bandwidth_limit);
         let node = Arc::new(Node {
+            full_targets: Default::default(),
             start_time,
             coordinators: Coordinators::new(runtime.clone(), transport.clone(), coordinator, &options),
             runtime: runtime.clone(),
@@ -330,6 +331,7 @@ impl Service for StorageServer {
                         id,
                         deadline,
                         exceeds_budget: false,
+                        exceeds_punch_allowance: false,
                         prior_sequence,
                         modification_time,
                         operation,
@@ -664,6 +666,9 @@ impl StorageServer {
         label: Option<FileLabel>,
         credit: Option<Credit>,
     ) {
+        if let PeerBody::ToPrimary(MemberMessage::Acknowledge { is_full, .. }) = message.body {
+            self.node.full_targets.record_state(message.from.target, is_full);
+        }
         let creation = match &message.body {
             PeerBody::ToMember(PrimaryMessage::Fence { create, .. }) => {
                 create.map(|identity| (identity, message.epoch))

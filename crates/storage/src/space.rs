@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use stripefs_layout::{BootTime, ReplicaId};
+use parking_lot::{Mutex, RwLock};
+use stripefs_layout::{BootTime, ReplicaId, TargetId};
 use stripefs_protocol::metadata::SpaceBudgets;
 use stripefs_protocol::object::Member;
 use tokio::sync::Notify;
 
 /// The controller does not announce the end of a repair that it abandons.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(5);
+/// A punch usually frees space, so a full target takes this many from each server. Their index rows take about 1 MiB.
+const PUNCH_ALLOWANCE: u32 = 4096;
 
 /// What remains of the budgets of the last heartbeat reply. A charge succeeds unless its budget was exhausted before.
 #[derive(Default)]
@@ -132,6 +134,40 @@ impl RepairReservations {
         let mut reservations = self.reservations.lock();
         reservations.retain(|_, (_, expiry)| now < *expiry);
         self.total_bytes.store(reservations.values().map(|(bytes, _)| bytes).sum(), Relaxed);
+    }
+}
+
+/// The targets that were full at their last acknowledgement to any primary of this server, and its own full ones.
+#[derive(Default)]
+pub(crate) struct FullTargets {
+    /// The punches that this server has admitted for each since it became full.
+    punch_counts: RwLock<BTreeMap<TargetId, u32>>,
+}
+
+impl FullTargets {
+    pub fn contains(&self, target: TargetId) -> bool {
+        self.punch_counts.read().contains_key(&target)
+    }
+
+    pub fn record_state(&self, target: TargetId, is_full: bool) {
+        match (self.contains(target), is_full) {
+            (false, true) => _ = self.punch_counts.write().entry(target).or_default(),
+            (true, false) => _ = self.punch_counts.write().remove(&target),
+            _ => {}
+        }
+    }
+
+    /// Counts a punch of which each of `members` stores the rows. Returns false if a full one has taken its allowance.
+    pub fn charge_punch(&self, members: &[Member]) -> bool {
+        let mut counts = self.punch_counts.write();
+        let mut is_admitted = true;
+        for member in members {
+            if let Some(count) = counts.get_mut(&member.location.target) {
+                *count = count.saturating_add(1);
+                is_admitted &= *count <= PUNCH_ALLOWANCE;
+            }
+        }
+        is_admitted
     }
 }
 

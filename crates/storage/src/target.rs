@@ -437,6 +437,7 @@ impl Target {
             self.write_meter.record_competing_work(seek_count, read_bytes);
             self.read_meter.record_seeks(self.store.take_seek_count());
             self.repairs.expire_reservations(now);
+            self.node.full_targets.record_state(self.id, self.is_full());
             self.syncs.discard_abandoned_syncs(now);
             self.listings.discard_unused_indexes(now);
             let mut idle_timeout = self.node.options.idle_timeout;

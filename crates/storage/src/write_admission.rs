@@ -11,6 +11,7 @@ use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::Member;
 use stripefs_protocol::storage::{Operation, StorageError};
 use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
+use stripefs_replication::MutationRequest;
 
 use crate::backing::complete_map;
 use crate::driver::Driver;
@@ -55,6 +56,14 @@ fn compute_coded_charge(length: u64, data_count: u8, fragment_count: usize) -> u
 }
 
 impl Driver {
+    /// Applies what the server knows about full targets to this primary, and to the `mutation` that it gets next.
+    pub fn apply_full_targets(&mut self, mutation: &mut MutationRequest) {
+        let full_targets = &self.target.node.full_targets;
+        self.replica.mark_full_members(|target| full_targets.contains(target));
+        mutation.exceeds_punch_allowance = matches!(mutation.operation, Operation::Punch { .. })
+            && !full_targets.charge_punch(&self.replica.get_state().write_set);
+    }
+
     /// Charges the data of `operation`. Returns `None` if it is admitted.
     pub fn charge_operation(&self, operation: &Operation) -> Option<WriteCheck> {
         let members = &self.replica.get_state().write_set[..];

@@ -136,8 +136,10 @@ async fn list_jobs(
                 let needs_evacuation =
                     needs_evacuation(&cluster, &counters, id) && evacuation_count > Some(0);
                 let has_agreed = agreeing_servers.contains(&target.record.server);
+                // A full target is stalled or slow until its deletions end the wait of its writes.
+                let is_full = cluster.is_reachable(id) && target.usage.available_bytes == 0;
                 let needs_deletion = !schedule.running_jobs.contains(&(id, Job::DeleteRetired))
-                    && ((has_agreed && cluster.is_available(id)) || cluster.is_lost(id))
+                    && ((has_agreed && (cluster.is_available(id) || is_full)) || cluster.is_lost(id))
                     && (cluster.get_retired_bytes(id) > 0 || retiring_targets.contains(&id));
                 let needs_collection = has_agreed
                     && cluster.is_stable(id)

@@ -120,6 +120,7 @@ pub(super) struct Engine {
     pub checkpoint_signal: Signal,
     pub reclamation_signal: Signal,
     failure: OnceLock<Arc<io::Error>>,
+    pub unmonitored_directory: Arc<dyn Directory>,
     /// Last, so that the directory stays locked until the index is closed.
     pub directory: Arc<dyn Directory>,
 }
@@ -143,6 +144,8 @@ impl Engine {
         flash: Option<FlashDevice>,
     ) -> Result<Self, OpenError> {
         let monitor = Arc::<CallMonitor>::default();
+        monitor.reserved_file.open_start_file(&*directory);
+        let unmonitored_directory = directory.clone();
         let directory: Arc<dyn Directory> =
             Arc::new(Monitored { inner: directory, monitor: monitor.clone(), probed_directory: None });
         let superblock = Superblock::load_or_format(&*directory)?;
@@ -215,6 +218,7 @@ impl Engine {
             checkpoint_signal: Signal::default(),
             reclamation_signal: Signal::default(),
             failure: OnceLock::new(),
+            unmonitored_directory,
             directory,
         };
         replay_log(&*engine.directory, &engine.damage, &checkpoint, |batch| {
@@ -276,6 +280,11 @@ impl Engine {
             });
             StoreError::Failed(failure.clone())
         })
+    }
+
+    /// Returns whether a change with `data_bytes` of file data must wait until a deletion or another program frees space.
+    pub fn lacks_space(&self, data_bytes: u64) -> bool {
+        data_bytes > 0 && !self.space.lock().can_store_data(data_bytes) && self.failure.get().is_none()
     }
 
     /// Returns whether a change with `data_bytes` of file data may be written now. If not, a background

@@ -150,7 +150,7 @@ impl Engine {
             if self.damage.is_disk_unreadable() || probe_time.elapsed() >= DISK_PROBE_INTERVAL {
                 probe_time = Instant::now();
                 // Without the reserved file, a full file system only makes changes wait sooner.
-                _ = self.damage.probe_disk(&*self.directory).and_then(|()| self.allocate_reserved_file());
+                _ = self.damage.probe_disk(&*self.directory).and_then(|()| self.allocate_reserved_files());
             }
             if self.damage.is_disk_unreadable() && self.check_health().is_ok() {
                 continue;

@@ -173,7 +173,7 @@ impl DiskStore {
     }
 
     fn start_log(engine: Engine) -> io::Result<Self> {
-        engine.monitor.reserved_file.waits_for_space.store(true, Ordering::Relaxed);
+        engine.monitor.reserved_file.finish_start();
         engine.monitor.waits_for_disk.store(true, Ordering::Relaxed);
         let mut store =
             Self { engine: Arc::new(engine), maintenance_threads: Vec::new(), log_threads: Vec::new() };
@@ -192,7 +192,7 @@ impl DiskStore {
     }
 
     fn start_maintenance(&mut self) -> io::Result<()> {
-        if let Err(error) = self.engine.allocate_reserved_file() {
+        if let Err(error) = self.engine.allocate_reserved_files() {
             tracing::debug!(%error, "cannot reserve space for a full file system");
         }
         self.maintenance_threads.push(spawn_thread(

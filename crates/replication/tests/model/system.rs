@@ -144,6 +144,7 @@ impl System {
                 time: BootTime(u64::MAX),
             },
             exceeds_budget: false,
+            exceeds_punch_allowance: false,
             prior_sequence: None,
             modification_time: Timestamp::default(),
             operation: Operation::Write { offset: 0, data: create_payload(value) },

@@ -53,6 +53,11 @@ impl ChangeQueue {
         self.grouped.pop_front().or_else(|| self.fair.pop_item())
     }
 
+    /// Makes `changes`, which were popped in this order, the next ones.
+    pub fn restore_items(&mut self, changes: VecDeque<QueuedOperation>) {
+        changes.into_iter().rev().for_each(|change| self.grouped.push_front(change));
+    }
+
     /// Returns whether the order of arrival would interleave the large changes of several replicas.
     pub fn is_mixed(&self) -> bool {
         self.remaining_mixed_bytes > 0

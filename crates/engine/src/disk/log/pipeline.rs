@@ -4,6 +4,7 @@
 //! the stages overlap, unless a flush takes less time than a handover. A lone change passes through all three
 //! on one thread.
 
+mod blocked_changes;
 mod slow_flush;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -61,10 +62,14 @@ struct PendingBatch {
 #[derive(Default)]
 struct PipelineState {
     changes: ChangeQueue,
+    /// Each queue begins with a change that lacks space.
+    blocked: BTreeMap<ReplicaId, VecDeque<QueuedOperation>>,
+    /// Since when `blocked` has had changes, none of which could proceed.
+    block_start: Option<Instant>,
     /// Separate from `changes`, which can wait for the space that these operations release.
     /// Each group goes into one batch, so it is atomic.
     maintenance: VecDeque<(Operations<BlobData>, Completion)>,
-    /// The file data in `changes`.
+    /// The file data in `changes` and `blocked`.
     queued_bytes: u64,
     unlogged_commits: BTreeMap<ReplicaId, Sequence>,
     first_commit_time: Option<Instant>,
@@ -114,9 +119,9 @@ impl PipelineState {
     }
 
     fn is_change_admitted(&self, engine: &Engine) -> bool {
-        self.changes
-            .peek_item()
-            .is_some_and(|change| self.is_stopping || engine.admit_change(change.data_bytes))
+        self.changes.peek_item().is_some_and(|change| {
+            !self.is_blocked(engine, change) && (self.is_stopping || engine.admit_change(change.data_bytes))
+        })
     }
 
     fn is_flush_full(&self) -> bool {
@@ -285,7 +290,8 @@ impl Pipeline {
 
     /// Must be called when [`Engine::admit_change`] may have a new answer.
     pub fn recheck_admission(&self) {
-        if !self.state.lock().changes.is_empty() {
+        let state = self.state.lock();
+        if !state.changes.is_empty() || !state.blocked.is_empty() {
             self.has_work.notify_one();
         }
     }
@@ -339,22 +345,24 @@ impl Pipeline {
         self.state.lock().last_change_time.is_none_or(|time| time.elapsed() >= duration)
     }
 
-    /// Returns whether a write or flush has been running for `timeout`.
+    /// Returns whether a write or flush has been running for `timeout`, or a change has lacked space as long.
     pub fn is_stalled_for(&self, timeout: Duration) -> bool {
         let state = self.state.lock();
-        [state.write_start, state.flush_start].iter().flatten().any(|start| start.elapsed() >= timeout)
+        let start_times = [state.write_start, state.flush_start, state.block_start];
+        start_times.iter().flatten().any(|start| start.elapsed() >= timeout)
     }
 
     pub fn run_stages(&self, engine: &Engine) {
         let mut state = self.state.lock();
         loop {
             state.is_thread_waking = false;
+            state.update_blocked_changes(engine);
             match state.select_stage(engine) {
                 Some(Stage::Write) => self.run_write_stage(engine, &mut state),
                 Some(Stage::Flush) => self.run_flush_stage(engine, &mut state),
                 Some(Stage::Apply) => self.run_apply_stage(engine, &mut state),
                 // The threads that still run a stage finish the remaining work.
-                None if state.is_stopping => return,
+                None if state.is_stopping => return blocked_changes::fail_blocked_changes(state),
                 // Both stages are free, so the first change is not admitted.
                 None if !state.changes.is_empty()
                     && state.writer.is_some()

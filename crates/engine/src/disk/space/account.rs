@@ -20,8 +20,15 @@ const MAX_INDEX_GROWTH_BYTES: i64 = 4 << 20;
 const LOW_SEGMENT_COUNT: i64 = 3;
 /// A target with less space prepares no segment, and leaves the space to the log and to compaction.
 const MIN_SPARE_SPACE_SEGMENT_COUNT: i64 = 16;
-/// A write that fills the file system blocks all later changes, so writes in flight need a wide margin.
+/// A backup must store the writes that are in flight when it becomes full, so they need a wide margin.
 const MAX_FILE_SYSTEM_RESERVE_BYTES: i64 = 2 << 30;
+/// Holds the write window of one primary above the floor. A small file system reserves a quarter of its size instead.
+const MIN_FILE_SYSTEM_RESERVE_BYTES: i64 = 96 << 20;
+/// No file data takes the last part of the reserve, the floor. It covers the copy of one segment, or on a small file
+/// system the growth of the index.
+const FLOOR_SEGMENT_COUNT: i64 = 2;
+const MIN_FLOOR_DIVISOR: i64 = 16;
+const MAX_RESERVED_FILE_BYTES: i64 = 8 << 20;
 
 fn clamp_to_signed(bytes: u64) -> i64 {
     bytes.min(1 << 62) as i64
@@ -45,6 +52,8 @@ pub struct SpaceAccount {
     pub garbage_bytes: i64,
     /// The file data of the last change that asked for admission. It can exceed `LOW_SEGMENT_COUNT` segments.
     requested_bytes: i64,
+    /// What was allocated since the free space fell below the floor.
+    overdraft_bytes: i64,
     /// Reclamation has found nothing to release, and no data has become garbage since.
     pub is_reclamation_exhausted: bool,
     pub stored_bytes: u64,
@@ -70,6 +79,8 @@ impl SpaceAccount {
         self.log_bytes += allocated_bytes as i64;
         self.pool_bytes -= recycled_bytes as i64;
         self.file_system_free_bytes -= (allocated_bytes - recycled_bytes) as i64;
+        let is_below_floor = self.get_file_system_free_bytes() < self.get_floor_bytes();
+        self.overdraft_bytes = if is_below_floor { self.overdraft_bytes + allocated_bytes as i64 } else { 0 };
     }
 
     pub fn get_unwritten_bytes(&self, head: u64) -> i64 {
@@ -91,11 +102,35 @@ impl SpaceAccount {
     }
 
     fn get_file_system_margin(&self) -> i64 {
-        (self.file_system_bytes / 32).min(MAX_FILE_SYSTEM_RESERVE_BYTES)
+        (self.file_system_bytes / 32)
+            .clamp(MIN_FILE_SYSTEM_RESERVE_BYTES, MAX_FILE_SYSTEM_RESERVE_BYTES)
+            .min(self.file_system_bytes / 4)
     }
 
     pub fn has_space_above_margin(&self, bytes: u64) -> bool {
         self.file_system_free_bytes - self.get_file_system_margin() >= clamp_to_signed(bytes)
+    }
+
+    fn get_floor_bytes(&self) -> i64 {
+        (FLOOR_SEGMENT_COUNT * self.segment_bytes).max(self.get_file_system_margin() / MIN_FLOOR_DIVISOR)
+    }
+
+    pub fn has_space_above_floor(&self, bytes: u64) -> bool {
+        self.file_system_free_bytes - self.get_floor_bytes() >= clamp_to_signed(bytes)
+    }
+
+    /// Returns whether `data_bytes` of file data leave deletions and compaction the space that they need. Another program
+    /// can take that at once, so the small writes that are in flight then may use half of the reserved file.
+    pub fn can_store_data(&mut self, data_bytes: u64) -> bool {
+        self.requested_bytes = clamp_to_signed(data_bytes);
+        let free_bytes = self.get_file_system_free_bytes() + self.get_unwritten_bytes(0);
+        free_bytes - self.requested_bytes >= self.get_floor_bytes()
+            || self.overdraft_bytes + self.requested_bytes <= self.get_reserved_file_bytes() / 2
+    }
+
+    /// Returns the length of each of the two reserved files.
+    pub fn get_reserved_file_bytes(&self) -> i64 {
+        self.segment_bytes.min(MAX_RESERVED_FILE_BYTES)
     }
 
     /// Returns how much the log can grow before it reaches the reserve.
@@ -117,7 +152,7 @@ impl SpaceAccount {
     }
 
     pub fn has_space_for_pool(&self) -> bool {
-        let used_bytes = self.log_bytes + self.index_bytes + self.pool_bytes;
+        let used_bytes = self.log_bytes + self.index_bytes + self.pool_bytes + self.get_reserved_file_bytes();
         let growth_bytes =
             HEAD_GROWTH_SEGMENT_COUNT * self.segment_bytes + self.index_bytes.min(MAX_INDEX_GROWTH_BYTES);
         growth_bytes <= self.file_system_free_bytes.min(self.limit_bytes - used_bytes)
@@ -163,5 +198,22 @@ impl SpaceAccount {
             stored_bytes: self.stored_bytes,
             replica_count: self.replica_count,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_layout::MIB;
+
+    use super::*;
+
+    #[test]
+    fn a_small_file_system_stores_a_write_window_after_it_is_full() {
+        let mut space = SpaceAccount::new(None, 320 * MIB / 256);
+        space.update_file_system(FileSystemUsage { total_bytes: 320 * MIB, free_bytes: 320 * MIB });
+        space.record_allocation(space.get_usage(0).available_bytes, 0);
+        assert!(space.can_store_data(64 * MIB));
+        space.record_allocation(72 * MIB, 0);
+        assert!(!space.can_store_data(4 * MIB));
     }
 }

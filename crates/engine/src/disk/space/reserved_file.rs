@@ -1,5 +1,5 @@
-//! Space that stays allocated until another program fills the file system. Deletions, checkpoints and the new epochs that
-//! reads need must still be written then.
+//! Space that stays allocated until another program fills the file system. Deletions, checkpoints, a start and the new epochs
+//! that reads need must still be written then.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -9,19 +9,27 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::disk::Engine;
-use crate::disk::files::File;
+use crate::disk::files::{Directory, File};
 
 /// The file is unlinked at once, so its space is free for the next start.
 const RESERVED_FILE_NAME: &str = "reserved-space";
-const MAX_RESERVED_BYTES: u64 = 8 << 20;
+/// A start writes checkpoints before it can delete anything. No other program can take the space of this file.
+const START_FILE_NAME: &str = "start-reserve";
 /// The other program may take whatever is released.
 const RELEASE_STEP_BYTES: u64 = 32 << 10;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
+struct Allocation {
+    file: Arc<dyn File>,
+    length: u64,
+    /// This much is never released.
+    min_length: u64,
+}
+
 #[derive(Default)]
 pub struct ReservedFile {
-    /// With its length.
-    file: Mutex<Option<(Arc<dyn File>, u64)>>,
+    /// The unlinked file and the start's file, in the order of their release.
+    allocations: [Mutex<Option<Allocation>>; 2],
     /// False during a start and a stop, which fail instead.
     pub waits_for_space: AtomicBool,
 }
@@ -31,11 +39,33 @@ fn is_out_of_space(error: &io::Error) -> bool {
 }
 
 impl ReservedFile {
+    /// Lets a start use the file that an earlier process has left in `directory`, which must not be monitored.
+    pub fn open_start_file(&self, directory: &dyn Directory) {
+        // A target starts without it if its file system has space.
+        let open = || {
+            let file = directory.open_file(START_FILE_NAME).ok()??;
+            Some(Allocation { length: file.get_length().ok()?, file, min_length: 0 })
+        };
+        *self.allocations[1].lock() = open();
+    }
+
+    /// Keeps half of what the start has left for the next one. From now on, a write waits for space.
+    pub fn finish_start(&self) {
+        self.allocations[1].lock().iter_mut().for_each(|start| start.min_length = start.length / 2);
+        self.waits_for_space.store(true, Ordering::Relaxed);
+    }
+
     /// Returns whether any space was left.
     fn release_space(&self) -> bool {
-        self.file.lock().as_mut().filter(|(_, length)| *length > 0).is_some_and(|(file, length)| {
-            *length = length.saturating_sub(RELEASE_STEP_BYTES);
-            file.set_length(*length).is_ok()
+        self.allocations.iter().any(|allocation| {
+            allocation
+                .lock()
+                .as_mut()
+                .filter(|allocation| allocation.length > allocation.min_length)
+                .is_some_and(|Allocation { file, length, .. }| {
+                    *length = length.saturating_sub(RELEASE_STEP_BYTES);
+                    file.set_length(*length).is_ok()
+                })
         })
     }
 
@@ -59,24 +89,31 @@ impl ReservedFile {
 }
 
 impl Engine {
-    /// Allocates the reserved file, or what was released of it, if the file system has that much to spare.
-    pub fn allocate_reserved_file(&self) -> io::Result<()> {
-        let (reserved, length) =
-            (&self.monitor.reserved_file.file, self.limits.segment_bytes.min(MAX_RESERVED_BYTES));
-        if !self.space.lock().has_space_above_margin(length) {
-            return Ok(());
-        }
-        if reserved.lock().is_none() {
-            let file = self.directory.create_file(RESERVED_FILE_NAME)?;
-            self.directory.remove_file(RESERVED_FILE_NAME)?;
-            *reserved.lock() = Some((file, 0));
-        }
-        if let Some((file, allocated_length)) =
-            reserved.lock().as_mut().filter(|(_, allocated)| *allocated < length)
+    /// Allocates the reserved files, or what was released of them, if the file system has that much to spare.
+    pub fn allocate_reserved_files(&self) -> io::Result<()> {
+        // A monitored call could release space, which takes the lock that is held here.
+        let (directory, length) =
+            (&self.unmonitored_directory, self.space.lock().get_reserved_file_bytes() as u64);
+        let [unlinked, start] = &self.monitor.reserved_file.allocations;
+        for (allocation, name, min_length) in
+            [(unlinked, RESERVED_FILE_NAME, 0), (start, START_FILE_NAME, length / 2)]
         {
-            // Set in any case, since a failure can allocate a part.
-            *allocated_length = length;
-            file.allocate_bytes(length)?;
+            if !self.space.lock().has_space_above_floor(2 * length) {
+                break;
+            }
+            let mut allocation = allocation.lock();
+            if allocation.is_none() {
+                let file = directory.create_file(name)?;
+                if name == RESERVED_FILE_NAME {
+                    directory.remove_file(name)?;
+                }
+                *allocation = Some(Allocation { file, length: 0, min_length });
+            }
+            if let Some(allocation) = allocation.as_mut().filter(|allocation| allocation.length < length) {
+                // Set in any case, since a failure can allocate a part.
+                (allocation.length, allocation.min_length) = (length, min_length);
+                allocation.file.allocate_bytes(length)?;
+            }
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Failed and stuck writes and flushes.
 
-use std::sync::mpsc;
+use std::sync::mpsc::{self, Receiver};
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -8,6 +8,8 @@ use stripefs_protocol::metadata::DiskHealth;
 
 use super::simulated_disk::DiskState;
 use super::*;
+
+const OTHER_REPLICA: ReplicaId = ReplicaId(8);
 
 fn check_permanent_failure(set_fault: fn(&mut DiskState, bool)) {
     let disk = Arc::<SimulatedDisk>::default();
@@ -117,6 +119,65 @@ fn a_deletion_on_a_full_file_system_uses_the_reserved_space() {
     disk.lock_state().is_full = true;
     apply_change(&store, REPLICA, Change::Delete).unwrap();
     assert_eq!(store.get_health(), DiskHealth::Healthy);
+}
+
+/// Returns a store whose file system has no space above the floor, and the result of a write to `REPLICA` that waits.
+fn create_store_with_blocked_write() -> (Arc<SimulatedDisk>, DiskStore, Receiver<Result<(), StoreError>>) {
+    let (disk, mut store) = corruption::create_store(1);
+    store.start_maintenance().unwrap();
+    create_replica(&store, OTHER_REPLICA);
+    disk.lock_state().foreign_bytes = (1 << 40) - (1 << 20);
+    wait_until("the target is full", || store.engine.lacks_space(1 << 20));
+    let (completion, receiver) = create_completion();
+    let write = Mutation::Write { offset: 0, data: create_payload(2, 1 << 20).into() };
+    store.submit_change(REPLICA, create_append(2, write), completion);
+    (disk, store, receiver)
+}
+
+#[test]
+fn a_write_that_would_fill_the_file_system_blocks_only_its_replica() {
+    let (disk, store, write_result) = create_store_with_blocked_write();
+    let (completion, fence_result) = create_completion();
+    store.submit_change(REPLICA, Change::Apply(Record::Fence(Epoch(2))), completion);
+    apply_change(&store, OTHER_REPLICA, Change::Delete).unwrap();
+    wait_until("the target is stalled", || store.get_health() == DiskHealth::Stalled);
+    assert!(write_result.try_recv().is_err() && fence_result.try_recv().is_err());
+
+    disk.lock_state().foreign_bytes = 0;
+    fence_result.recv().unwrap().unwrap();
+    write_result.try_recv().unwrap().unwrap();
+    wait_until("the target is healthy", || store.get_health() == DiskHealth::Healthy);
+}
+
+#[test]
+fn a_deletion_cancels_the_blocked_writes_of_its_replica() {
+    let (_disk, store, write_result) = create_store_with_blocked_write();
+    apply_change(&store, REPLICA, Change::Delete).unwrap();
+    assert!(matches!(write_result.try_recv(), Ok(Err(StoreError::MissingReplica(REPLICA)))));
+    assert!(matches!(store.get_replica_info(REPLICA), Err(StoreError::MissingReplica(REPLICA))));
+    assert_eq!(store.engine.pipeline.get_queued_bytes(), 0);
+}
+
+#[test]
+fn a_stop_writes_no_change_of_a_blocked_replica() {
+    let (disk, store, write_result) = create_store_with_blocked_write();
+    store.submit_change(REPLICA, create_append(3, Mutation::Extend { size: 1 << 30 }), Box::new(drop));
+    drop(store);
+    assert!(matches!(write_result.try_recv(), Ok(Err(StoreError::Failed(_)))));
+    let state = open_without_maintenance(&disk).unwrap().load_replica(REPLICA).unwrap();
+    assert_eq!(state.get_last_sequence(), Sequence(1));
+}
+
+#[test]
+fn a_target_starts_and_deletes_on_a_full_file_system() {
+    let (disk, mut store) = corruption::create_store(1);
+    store.start_maintenance().unwrap();
+    drop(store);
+    disk.lock_state().is_full = true;
+    let store = open_without_maintenance(&disk).unwrap();
+    assert_eq!(store.read_range(REPLICA, 0..100).unwrap().data, create_payload(1, 100));
+    disk.lock_state().is_full = true;
+    apply_change(&store, REPLICA, Change::Delete).unwrap();
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Clusters that fill up.
 
 mod coded;
+mod full_targets;
 mod headroom;
 mod trash;
 mod unlinks;
