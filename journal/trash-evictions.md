@@ -28,6 +28,23 @@ file, so each further one frees twice as much.
 
 The limit of a quarter of the free space still applies after the work has reserved its bytes. A restore that nearly fills its pool therefore leaves little trash.
 
+## The metadata's disks
+
+One user [filled them](bugs/removed_attributes_fill_metadata_disks.md) with the attributes of removed files.
+
+| Option | Verdict |
+|---|---|
+| A resource for metadata bytes | It adds two rows to each removal. Weighting the entries needs no new row or format, and the disk's limit then also counts the files of 0.5.0. |
+| A part of the disk's size | It fails on a disk that holds other data. |
+| A shortage: evict what a fixed reserve lacks | Deleted rows free their space only at a later compaction. The deficit would persist and evict again, or exceed the trash and evict nothing. |
+| A limit: a quarter of the free space | Chosen. It is the rule of the pools, and apply rechecks it like any limit. |
+
+A replica with under 32 MiB free, or without an answer, sets no limit. So a disk that another program fills at once costs no trash. One that fills slowly takes the
+trash's space step by step, down to 32 MiB.
+
+An eviction alone frees too little. The state's compaction moves a table down for free if it overlaps nothing, so new attributes pass the tombstones of the old ones, which stay
+in the upper level. The library accepts no strategy of ours. So a replica estimates the large rows below tombstones, and rewrites its tree when they are half of it.
+
 ## The retention
 
 | Option | Verdict |

@@ -72,6 +72,11 @@ pub trait ReplicatedStore: Send + Sync + 'static {
 
     fn list_replicas(&self) -> Vec<MetadataReplicaStatus>;
 
+    /// Returns the free space of this replica's file system, or `None` if that is unknown.
+    fn measure_free_bytes(&self) -> BoxFuture<'static, Option<u64>> {
+        Box::pin(std::future::ready(None))
+    }
+
     fn change_membership(
         &self,
         change: ChangeMetadataMembership,

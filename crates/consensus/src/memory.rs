@@ -91,6 +91,7 @@ struct Replica {
     /// The term in which the replica believes that it leads.
     leader_term: Option<u64>,
     stale_view: Option<MemoryView>,
+    free_bytes: Option<u64>,
     leader_change_waiters: Vec<oneshot::Sender<()>>,
 }
 
@@ -101,6 +102,7 @@ impl Replica {
             is_member: true,
             leader_term: None,
             stale_view: None,
+            free_bytes: None,
             leader_change_waiters: Vec::new(),
         }
     }
@@ -202,6 +204,11 @@ impl MemoryCluster {
     /// Sets the duration of later proposals and leadership confirmations. The default is zero.
     pub fn set_commit_latency(&self, latency: Duration) {
         self.state.lock().commit_latency = latency;
+    }
+
+    /// Sets the free space that the replica at `replica_index` reports. By default it is unknown.
+    pub fn set_free_bytes(&self, replica_index: usize, free_bytes: u64) {
+        self.state.lock().replicas[replica_index].free_bytes = Some(free_bytes);
     }
 
     /// Returns the committed state.
@@ -321,6 +328,10 @@ impl ReplicatedStore for MemoryStore {
                 lag: 0,
             })
             .collect()
+    }
+
+    fn measure_free_bytes(&self) -> BoxFuture<'static, Option<u64>> {
+        ready(self.cluster.state.lock().replicas[self.replica_index].free_bytes).boxed()
     }
 
     fn change_membership(

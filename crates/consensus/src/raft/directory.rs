@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::disk_waits::DiskWaits;
@@ -19,6 +20,8 @@ pub(super) struct Directory {
     /// The first error that stopped the replica.
     pub(super) failure: watch::Sender<Option<StoreError>>,
     pub(super) waits: DiskWaits,
+    /// A file system that hangs must take only one thread.
+    measurement_lock: Mutex<()>,
     lock: File,
 }
 
@@ -59,8 +62,16 @@ impl Directory {
             path: path.to_owned(),
             failure: watch::Sender::new(None),
             waits: DiskWaits::default(),
+            measurement_lock: Mutex::default(),
             lock,
         }))
+    }
+
+    /// Returns `None` while an earlier call runs, and for a file system that reports no size.
+    pub(super) fn measure_free_bytes(&self) -> Option<u64> {
+        let _guard = self.measurement_lock.try_lock()?;
+        let status = rustix::fs::fstatvfs(&self.lock).ok().filter(|status| status.f_blocks > 0)?;
+        Some(status.f_bavail.saturating_mul(status.f_frsize))
     }
 
     pub(super) fn check_failure(&self) -> Result<(), StoreError> {

@@ -224,6 +224,15 @@ impl ReplicatedStore for RaftStore {
         membership.nodes().map(create_status).collect()
     }
 
+    fn measure_free_bytes(&self) -> BoxFuture<'static, Option<u64>> {
+        let directory = self.0.node.storage.directory.clone();
+        self.0
+            .runtime
+            .spawn_blocking(move || directory.measure_free_bytes())
+            .map(|result| result.ok()?)
+            .boxed()
+    }
+
     fn change_membership(
         &self,
         change: ChangeMetadataMembership,

@@ -34,7 +34,8 @@ fn is_permitted(role: Role, request: &MetadataRequest) -> bool {
         MetadataRequest::Version(request) => match request {
             VersionRequest::GetReplicaVersion(_)
             | VersionRequest::GetClusterVersion(_)
-            | VersionRequest::GetTrashRetention(_) => true,
+            | VersionRequest::GetTrashRetention(_)
+            | VersionRequest::GetReplicaFreeBytes(_) => true,
             VersionRequest::ReportServerVersion(_) => role == Role::Server,
             VersionRequest::ReportClientVersion(_) | VersionRequest::ReportClock(_) => {
                 matches!(role, Role::Client | Role::Administrator)

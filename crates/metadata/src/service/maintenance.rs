@@ -30,7 +30,12 @@ impl Leader {
                 self.run_policies(),
             ),
             join(self.sweep_clients(), self.sweep_imports()),
-            join3(self.delete_orphans(), self.maintain_trash(), self.maintain_trash_retention()),
+            join4(
+                self.delete_orphans(),
+                self.maintain_trash(),
+                self.maintain_trash_retention(),
+                self.maintain_trash_disk_limit(),
+            ),
             self.run_periodic_backups(backup_schedule),
         )
         .await;

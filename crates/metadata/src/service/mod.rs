@@ -270,6 +270,9 @@ impl Replica {
             MetadataRequest::Version(VersionRequest::GetReplicaVersion(_)) => {
                 Ok(Frame::encode(&Ok::<_, MetadataError>(stripefs_layout::ClusterVersion::CURRENT)))
             }
+            MetadataRequest::Version(VersionRequest::GetReplicaFreeBytes(_)) => {
+                Ok(Frame::encode(&Ok::<_, MetadataError>(self.store.measure_free_bytes().await)))
+            }
             MetadataRequest::Version(VersionRequest::GetTrashRetention(_)) => {
                 Ok(Frame::encode(&Ok::<_, MetadataError>(self.options.get_trash_retention())))
             }

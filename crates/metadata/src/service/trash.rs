@@ -1,5 +1,7 @@
 //! Keeps the trash within its limits, and answers the requests that change it.
 
+mod disk_limit;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -26,7 +28,7 @@ use crate::{MetadataOptions, TrashDefect};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 const EVICTION_BATCH_SIZE: usize = 512;
-/// The trash may hold this many files, or a twentieth of the number of all files if that is more.
+/// The trash may hold this many entries, or a twentieth of the number of all files if that is more.
 const MIN_ENTRY_LIMIT: u64 = 10_000_000;
 const ENTRY_LIMIT_DIVISOR: u64 = 20;
 
@@ -38,6 +40,8 @@ pub(super) struct Trash {
     pub configured_retention: Duration,
     defect: Option<TrashDefect>,
     pub retention: Mutex<Option<Duration>>,
+    /// The entries for which the replicas' disks have space.
+    disk_entry_limit: Mutex<Option<u64>>,
     /// Orphans that could be neither moved to the trash nor deleted, by the time of their next attempt.
     pub deferred_orphans: Mutex<BTreeSet<(BootTime, FileId)>>,
     /// Held from a read of the accounts until the controller has their sums.
@@ -82,6 +86,7 @@ fn find_eviction(
     view: &dyn View,
     controller: &Controller,
     retention: Option<Duration>,
+    disk_entry_limit: u64,
     boot_time: BootTime,
 ) -> Result<Option<(EvictionReason, Candidates)>> {
     let (accounts, now) = (list_accounts(view)?, get_service_time(view, boot_time)?);
@@ -94,7 +99,9 @@ fn find_eviction(
     for accounts in group_by_resource(&accounts) {
         let resource = &accounts[0].1.resource;
         let limit = match resource {
-            Resource::Entries => MIN_ENTRY_LIMIT.max(get_counters(view)?.file_count / ENTRY_LIMIT_DIVISOR),
+            Resource::Entries => MIN_ENTRY_LIMIT
+                .max(get_counters(view)?.file_count / ENTRY_LIMIT_DIVISOR)
+                .min(disk_entry_limit),
             Resource::Pool(pool) => controller.get_trash_limit(pool, 0),
         };
         let files = select_evictions(view, accounts, limit, EVICTION_BATCH_SIZE)?;
@@ -199,7 +206,8 @@ impl Leader {
             };
             self.commit_trash_deletion(Change::EvictTrash(self.read_applied_state(read).await?)).await?;
         }
-        let read = move |view: &dyn View| find_eviction(view, &controller, retention, boot_time);
+        let disk_limit = self.trash.disk_entry_limit.lock().unwrap_or(u64::MAX);
+        let read = move |view: &dyn View| find_eviction(view, &controller, retention, disk_limit, boot_time);
         let Some((reason, candidates)) = self.read_applied_state(read).await? else { return Ok(false) };
         self.evict_files(reason, candidates).await.map(|()| true)
     }

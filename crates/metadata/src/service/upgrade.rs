@@ -49,6 +49,9 @@ impl Leader {
             VersionRequest::GetTrashRetention(_) => {
                 encode_response::<GetTrashRetention>(self.trash.configured_retention)
             }
+            VersionRequest::GetReplicaFreeBytes(_) => {
+                encode_response::<GetReplicaFreeBytes>(self.store.measure_free_bytes().await)
+            }
             VersionRequest::GetClusterVersion(_) => {
                 self.confirm_term().await?;
                 encode_response::<GetClusterVersion>(self.controller.get_cluster_version())

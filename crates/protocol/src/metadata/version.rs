@@ -18,12 +18,17 @@ define_requests! {
         FinalizeUpgrade => UpgradeStatus,
         ReportClock => Timestamp,
         GetTrashRetention => std::time::Duration,
+        GetReplicaFreeBytes => Option<u64>,
     }
 }
 
 /// Returns the newest version that the receiving metadata replica supports, whether or not it leads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetReplicaVersion;
+
+/// Returns the free space of the receiving metadata replica's file system, whether or not it leads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetReplicaFreeBytes;
 
 /// Returns the committed version. Every role may send it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

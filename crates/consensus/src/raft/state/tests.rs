@@ -71,6 +71,35 @@ fn deleting_a_row_that_no_checkpoint_holds_stores_nothing() {
 }
 
 #[test]
+fn a_queue_of_large_rows_leaves_bounded_garbage() {
+    const TABLE_BYTES: u64 = 16 << 10;
+    let directory = tempfile::tempdir().unwrap();
+    let (mut checkpoint, mut random) = (open_checkpoint(&directory), StdRng::seed_from_u64(1));
+    let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
+    let mut rows = BTreeMap::new();
+    // 64 rows of 4 KiB are live, of 1,000 that are written.
+    for first_key in (100..1100_u16).step_by(8) {
+        let mut changes = BTreeMap::from([(0, Some(Bytes::from_static(b"counter")))]);
+        for key in first_key..first_key + 8 {
+            changes.extend([
+                (key - 64, None),
+                (key, Some(Bytes::from_iter((0..4096).map(|_| random.random())))),
+            ]);
+        }
+        rows.extend(changes.clone());
+        checkpoint = write_changes(&checkpoint, changes);
+        (0..4).for_each(|_| checkpoint.tree.lsm.compact(strategy.clone(), SeqNo::MAX).unwrap());
+        checkpoint.tree.reclaim_deleted_rows(2 * TABLE_BYTES);
+    }
+    let stored_bytes = checkpoint.tree.lsm.disk_space();
+    assert!(stored_bytes < 4 * 64 * 4096, "{stored_bytes}");
+    let checkpoint = Checkpoint::load(checkpoint.tree.clone()).unwrap();
+    for (key, expected) in rows {
+        assert_eq!(checkpoint.get_value(&key.to_be_bytes()).unwrap(), expected);
+    }
+}
+
+#[test]
 fn checkpoints_wait_for_compaction() {
     let directory = tempfile::tempdir().unwrap();
     let mut checkpoint = open_checkpoint(&directory);

@@ -12,8 +12,9 @@ use lsm_tree::compaction::Leveled;
 use lsm_tree::config::{CompressionPolicy, PinningPolicy};
 use lsm_tree::file::CURRENT_VERSION_FILE;
 use lsm_tree::{
-    AbstractTree, AnyTree, Cache, CompressionType, DescriptorTable, SeqNo, SequenceNumberCounter,
+    AbstractTree, AnyTree, Cache, CompressionType, DescriptorTable, SeqNo, SequenceNumberCounter, Table,
 };
+use parking_lot::Mutex;
 
 use crate::StoreError;
 use crate::raft::directory::{Directory, create_directory, sync_directory};
@@ -21,6 +22,9 @@ use crate::raft::directory::{Directory, create_directory, sync_directory};
 const BLOCK_CACHE_SIZE: u64 = 512 << 20;
 const MAX_OPEN_FILE_COUNT: usize = 512;
 const TABLE_SIZE: u64 = 32 << 20;
+const MIN_RECLAIMED_BYTES: u64 = 2 * TABLE_SIZE;
+/// The tombstones of smaller rows fill their level in time.
+const MIN_LARGE_ROW_BYTES: u64 = 512;
 /// Checkpoints wait while this many await compaction. Each slows reads, and the manifest holds only 255.
 pub(super) const MAX_UNCOMPACTED_RUN_COUNT: usize = 64;
 pub(super) const COMPACTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -38,6 +42,7 @@ pub(super) struct Tree {
     pub directory: Arc<Directory>,
     /// The files are deleted when the tree is dropped.
     pub is_obsolete: AtomicBool,
+    reclamation_lock: Mutex<()>,
 }
 
 impl Tree {
@@ -82,7 +87,13 @@ impl Tree {
             .index_block_partitioning_policy(PinningPolicy::all(true))
             .open()?;
         sequence.set(lsm.get_highest_seqno().map_or(1, |highest| highest + 1));
-        Ok(Arc::new(Self { lsm, path, directory: directory.clone(), is_obsolete: false.into() }))
+        Ok(Arc::new(Self {
+            lsm,
+            path,
+            directory: directory.clone(),
+            is_obsolete: false.into(),
+            reclamation_lock: Mutex::default(),
+        }))
     }
 
     /// Atomically makes the tree in `staging_path` the replica's state, and retires this one.
@@ -106,7 +117,10 @@ impl Tree {
     /// Compacts on a new thread until no step is left that another thread is not already taking.
     pub fn start_compaction(self: &Arc<Self>) {
         let tree = Arc::downgrade(self);
-        std::thread::spawn(move || while tree.upgrade().is_some_and(|tree| tree.run_compaction_step()) {});
+        std::thread::spawn(move || {
+            while tree.upgrade().is_some_and(|tree| tree.run_compaction_step()) {}
+            tree.upgrade().inspect(|tree| tree.reclaim_deleted_rows(MIN_RECLAIMED_BYTES));
+        });
     }
 
     /// Returns whether the tree has changed.
@@ -118,6 +132,51 @@ impl Tree {
         let result =
             result.map_err(|error| self.directory.report_failure(format_args!("cannot compact: {error}")));
         result.is_ok() && self.lsm.current_version().id() != version
+    }
+
+    /// Estimates the size of the large rows that tombstones in newer tables have deleted.
+    fn estimate_deleted_bytes(tables: &[Table]) -> lsm_tree::Result<u64> {
+        let mut deleted_bytes = 0;
+        for (index, table) in tables.iter().enumerate() {
+            let (metadata, mut deleted_count) = (&table.metadata, 0);
+            let row_bytes = metadata.file_size / metadata.item_count.max(1);
+            let may_delete = |newer: &&Table| {
+                row_bytes >= MIN_LARGE_ROW_BYTES
+                    && newer.tombstone_count() > 0
+                    && newer.metadata.key_range.overlaps_with_key_range(&metadata.key_range)
+            };
+            for newer in tables[..index].iter().filter(may_delete) {
+                let keys = metadata.key_range.min().clone()..=metadata.key_range.max().clone();
+                // The bound keeps this cheap for a table whose range has many small rows in other levels.
+                for row in newer.range(keys).take(2 * metadata.item_count as usize) {
+                    deleted_count += u64::from(row?.is_tombstone());
+                }
+            }
+            deleted_bytes += row_bytes * deleted_count.min(metadata.item_count);
+        }
+        Ok(deleted_bytes)
+    }
+
+    /// Rewrites the tree if deleted large rows take half of it and `min_bytes`. A level is compacted for its size, to which
+    /// their tombstones add too little ever to reach them.
+    pub fn reclaim_deleted_rows(&self, min_bytes: u64) {
+        let Some(_guard) = self.reclamation_lock.try_lock() else { return };
+        let reclaim = || {
+            let tables = Vec::from_iter(self.lsm.current_version().iter_tables().cloned());
+            let total_bytes: u64 = tables.iter().map(|table| table.metadata.file_size).sum();
+            let deleted_bytes =
+                if total_bytes < min_bytes { 0 } else { Self::estimate_deleted_bytes(&tables)? };
+            drop(tables);
+            // The old tables stay until the new ones are complete, and a full disk stops the replica.
+            let has_space = |free_bytes: u64| free_bytes / 2 >= total_bytes - deleted_bytes;
+            if deleted_bytes < min_bytes.max(total_bytes / 2)
+                || !self.directory.measure_free_bytes().is_some_and(has_space)
+            {
+                return Ok(());
+            }
+            self.lsm.major_compact(TABLE_SIZE, SeqNo::MAX)
+        };
+        _ = reclaim().map_err(|error| self.directory.report_failure(format_args!("cannot compact: {error}")));
     }
 
     /// Blocks until another run may be added.

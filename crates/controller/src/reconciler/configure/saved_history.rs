@@ -15,7 +15,6 @@ use stripefs_rpc::{CallError, Lane};
 
 use crate::Controller;
 use crate::controller::convert_store_error;
-use crate::history_budget::MAX_SAVED_BYTES;
 use crate::reconciler::CallResult;
 
 /// What an object's record says about its saved history.
@@ -75,8 +74,9 @@ pub(super) fn send_configure(
         let Some(history) = status.unsaved_history.take() else { return Ok(status) };
         let added_bytes = history.count_tail_bytes().saturating_sub(replaced_bytes);
         // The object's reads wait, and make its primary ask again.
-        let Some(reservation) = controller.history_budget.reserve_bytes(added_bytes).await else {
-            tracing::warn!(%file, object = %id, limit = MAX_SAVED_BYTES, "the saved histories are at their limit");
+        let reservation = controller.history_budget.reserve_bytes(&controller, added_bytes).await;
+        let Some(reservation) = reservation.map_err(convert_error)? else {
+            tracing::warn!(%file, object = %id, "the saved histories are at their limit");
             return Ok(status);
         };
         for part in split_history(file, id, &history) {

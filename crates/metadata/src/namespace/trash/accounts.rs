@@ -16,10 +16,11 @@ use crate::state::tables::{TRASH, TRASH_ACCOUNTS, TRASH_QUEUES};
 type Result<T> = std::result::Result<T, StoreError>;
 
 const QUEUE_PAGE_SIZE: usize = 256;
+pub(crate) const ENTRY_BYTES: u64 = 2048;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Resource {
-    /// Each file counts as 1.
+    /// The metadata's disks. A file counts as 1 for each started [`ENTRY_BYTES`] of its rows.
     Entries,
     /// The bytes on the pool's targets, with every copy counted.
     Pool(Option<String>),
@@ -96,7 +97,7 @@ impl Resource {
     }
 }
 
-pub(super) fn sum_accounts(view: &dyn View, resource: &Resource) -> Result<u64> {
+pub(crate) fn sum_accounts(view: &dyn View, resource: &Resource) -> Result<u64> {
     let accounts = TRASH_ACCOUNTS.scan_rows(view, &resource.compute_hash(), None, usize::MAX)?;
     Ok(accounts.iter().map(|(_, account)| account.amount).fold(0, u64::saturating_add))
 }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stripefs_consensus::Transaction;
+use stripefs_consensus::{Transaction, View, encode_value};
+use stripefs_controller_state::record::tables::FILES;
 use stripefs_controller_state::{cancel_file_migrations, get_cluster_version};
 use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::compute_checksum;
@@ -12,7 +13,7 @@ use stripefs_protocol::metadata::{DiscardTrash, FileError, LossReason, Name, Und
 use super::accounts::{charge_account, discharge_accounts};
 use super::history::{delete_name, insert_name, record_eviction, record_recovery};
 use super::queries::VisibilityCheck;
-use super::{QueuedFile, Resource, TrashRecord, get_trash_key, has_more_trash};
+use super::{ENTRY_BYTES, QueuedFile, Resource, TrashRecord, get_trash_key, has_more_trash};
 use crate::failure::{Result, require_condition};
 use crate::namespace::create::{allocate_inode, get_parent_of_new_name};
 use crate::namespace::directory::insert_entry;
@@ -25,6 +26,11 @@ use crate::state::tables::{
     INODES, ORPHAN_PARENTS, ORPHANS, TRASH, TRASH_CAUSES, TRASH_HISTORIES, TRASH_INDEX, TRASH_KEYS,
     TRASH_RETENTION, update_counters,
 };
+
+/// Estimates the keys, the indexes and the queues of a file in the trash.
+const FIXED_METADATA_BYTES: u64 = 512;
+/// Estimates the key of an extended attribute, and the index rows of an object's replicas.
+const ROW_OVERHEAD_BYTES: u64 = 32;
 
 /// An orphan that nobody has open, and its bytes in each pool.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +65,20 @@ pub(in crate::namespace) fn record_removal(
     Ok(Some(record))
 }
 
+/// Returns what the file of `record` and `inode` is charged of [`Resource::Entries`]. Version 5 counts each file as 1.
+fn count_entries(view: &dyn View, record: &TrashRecord, inode: &Inode) -> Result<u64> {
+    if !get_cluster_version(view)?.is_current() {
+        return Ok(1);
+    }
+    let file_record = if inode.is_regular() { FILES.get_row(view, &inode.file)? } else { None };
+    let object_count = file_record.as_ref().map_or(0, |file_record| file_record.objects.len() as u64);
+    let bytes = FIXED_METADATA_BYTES
+        + encode_value(&(record, inode, file_record)).len() as u64
+        + u64::from(inode.extended_attribute_bytes)
+        + (object_count + u64::from(inode.extended_attribute_count)) * ROW_OVERHEAD_BYTES;
+    Ok(bytes.div_ceil(ENTRY_BYTES))
+}
+
 /// Moves `inode` into its record, and starts its retention.
 pub(in crate::namespace) fn store_inode(
     transaction: &mut dyn Transaction,
@@ -68,7 +88,8 @@ pub(in crate::namespace) fn store_inode(
 ) -> Result<()> {
     let (file, removal_time, queue_time) = (inode.file, record.removal_time, get_command_time(transaction)?);
     let pools = pool_bytes.into_iter().map(|(pool, bytes)| (Resource::Pool(pool), bytes));
-    for (resource, amount) in pools.chain([(Resource::Entries, 1)]) {
+    let entry_count = count_entries(transaction, &record, &inode)?;
+    for (resource, amount) in pools.chain([(Resource::Entries, entry_count)]) {
         let queued = QueuedFile { file, removal_time, queue_time, amount };
         record.queue_keys.push(charge_account(transaction, resource, inode.uid, queued)?);
     }

@@ -11,7 +11,9 @@ mod queries;
 
 use std::time::Duration;
 
-pub(crate) use accounts::{Account, AccountKey, QueuedFile, Resource, list_accounts, select_evictions};
+pub(crate) use accounts::{
+    Account, AccountKey, ENTRY_BYTES, QueuedFile, Resource, list_accounts, select_evictions, sum_accounts,
+};
 pub(crate) use changes::{TrashedOrphan, discard_files, trash_orphans, undelete_files, unpack_regular_file};
 pub(super) use changes::{delete_orphan_record, record_removal, store_inode};
 pub(crate) use eviction::{EvictionReason, evict_files, evict_without_reason, list_expired_files};

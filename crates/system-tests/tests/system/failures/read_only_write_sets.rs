@@ -40,9 +40,19 @@ async fn a_removed_server_serves_no_read_after_a_later_write() {
 
 #[tokio::test(start_paused = true)]
 async fn reads_wait_for_the_histories_that_exceed_the_limit() {
-    // Eight such tails fit the limit of 128 MiB.
+    // Eight tails fit the limit of 128 MiB.
+    check_reads_of_nine_large_tails(1024 * MIB, 8).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_larger_metadata_disk_saves_more_histories() {
+    check_reads_of_nine_large_tails(2048 * MIB, 9).await;
+}
+
+async fn check_reads_of_nine_large_tails(metadata_free_bytes: u64, expected_readable_count: usize) {
     const TAIL_BYTES: u64 = 15 * MIB;
     let cluster = Cluster::start_sized(2, Default::default(), |_, _| {}).await;
+    cluster.consensus.set_free_bytes(0, metadata_free_bytes);
     let mut files = Vec::new();
     for index in 0..9 {
         let striping = Some(Striping::new(16 * MIB, StripeCount::AtMost(1)));
@@ -68,7 +78,7 @@ async fn reads_wait_for_the_histories_that_exceed_the_limit() {
         tokio::time::sleep(Duration::from_millis(100)).await;
         let connect = cluster.disconnect_server(get_address(2));
         *cluster.change_durations[1].lock() = Duration::ZERO;
-        assert_eq!(count_readable_files().await, 8);
+        assert_eq!(count_readable_files().await, expected_readable_count);
         connect();
     };
     assert!(tokio::join!(writes, outage).0.iter().all(Result::is_ok));
