@@ -42,11 +42,9 @@ impl ReservedFile {
     /// Lets a start use the file that an earlier process has left in `directory`, which must not be monitored.
     pub fn open_start_file(&self, directory: &dyn Directory) {
         // A target starts without it if its file system has space.
-        let open = || {
-            let file = directory.open_file(START_FILE_NAME).ok()??;
-            Some(Allocation { length: file.get_length().ok()?, file, min_length: 0 })
-        };
-        *self.allocations[1].lock() = open();
+        let file = directory.open_file(START_FILE_NAME).ok().flatten();
+        *self.allocations[1].lock() =
+            file.and_then(|file| Some(Allocation { length: file.get_length().ok()?, file, min_length: 0 }));
     }
 
     /// Keeps half of what the start has left for the next one. From now on, a write waits for space.

@@ -227,13 +227,11 @@ async fn removed_attributes_leave_the_trash_before_they_fill_the_metadata_disk()
         setup.cluster.consensus.set_free_bytes(0, free_mib * MIB);
         sleep_seconds(3).await;
         let query = TrashQuery::default();
-        let (mut page, mut entry_count) = (client.list_trash(ALICE, shared, query.clone()).await.unwrap(), 0);
+        let (mut page, mut entry_count) = (client.list_trash(ALICE, shared, query).await.unwrap(), 0);
         while let Some(after) = page.next {
             entry_count += page.entries.len();
-            page = client
-                .list_trash(ALICE, shared, TrashQuery { after: Some(after), ..query.clone() })
-                .await
-                .unwrap();
+            page =
+                client.list_trash(ALICE, shared, TrashQuery { after: Some(after), ..query }).await.unwrap();
         }
         assert_eq!(entry_count + page.entries.len(), expected_count, "with {free_mib} MiB free");
     }
