@@ -91,6 +91,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Space and the archive
 
 - [One account of space](space-account.md)
+- [A full target can always delete and start](full-targets.md)
 - [Pending frees are counted in bytes](pending-frees.md)
 - [Quotas, ACLs and `find`](quotas.md)
 - [The trash](trash.md)
