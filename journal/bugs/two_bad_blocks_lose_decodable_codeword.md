@@ -14,5 +14,5 @@ match the checksum in its reference.
 
 **Cost.** A read of an undecodable codeword makes about seven more rounds of requests before it fails.
 
-**Not fixed.** A rebuild needs every block of a fragment, also one that no slice refers to. With a lost disk and a bad block, it does not end
-until the whole codeword is overwritten, even if every byte of the file is readable again. A reviewer (a model) found this.
+**A rebuild that needs overwritten bytes.** A rebuild needs every block of a fragment, also one that no slice refers to. A reviewer (a model) found that. Such a sync
+now causes a repack once every byte of the file is readable: `a_rebuild_ends_once_the_lost_bytes_of_a_codeword_are_overwritten`.

@@ -45,6 +45,29 @@ pub struct SliceError {
     pub error: ReadError,
 }
 
+/// Why one decode of a range has failed.
+struct DecodeError {
+    error: ReadError,
+    /// Enough fragments have answered, so a part of the range may avoid their bad blocks.
+    is_divisible: bool,
+}
+
+impl From<ReadError> for DecodeError {
+    fn from(error: ReadError) -> Self {
+        Self { error, is_divisible: false }
+    }
+}
+
+impl DecodeError {
+    fn from_failures(fragments: &[Fragment], geometry: Geometry) -> Self {
+        let failures = fragments.iter().filter_map(|fragment| fragment.failure);
+        let error = classify_failures(failures.clone(), geometry);
+        let (damaged, absent): (Vec<_>, Vec<_>) = failures.partition(|error| *error == ReadError::Unreadable);
+        let has_enough_answers = !damaged.is_empty() && absent.len() <= geometry.parity_count.into();
+        Self { error, is_divisible: error == ReadError::Unreadable || has_enough_answers }
+    }
+}
+
 struct Fragment<'a> {
     key: FragmentKey,
     placement: FragmentPlacement,
@@ -243,13 +266,13 @@ impl ShardClient {
         must_decode: bool,
     ) -> Result<Vec<Bytes>, ReadError> {
         match self.read_or_decode_parts(access, reference, parts, must_decode).await {
-            Err(ReadError::Unreadable) => {
+            Err(DecodeError { is_divisible: true, .. }) => {
                 Box::pin(try_join_all(
                     parts.iter().map(|part| self.read_by_bisection(access, reference, part)),
                 ))
                 .await
             }
-            result => result,
+            result => result.map_err(|failure| failure.error),
         }
     }
 
@@ -264,8 +287,10 @@ impl ShardClient {
         while let Some(Range { start, end }) = pending.pop() {
             let middle = (start / BLOCK_BYTES).midpoint(end.div_ceil(BLOCK_BYTES)) * BLOCK_BYTES;
             match self.read_or_decode_parts(access, reference, &[(*index, start..end)], false).await {
-                Err(ReadError::Unreadable) if middle > start => pending.extend([middle..end, start..middle]),
-                result => data.extend_from_slice(&result?[0]),
+                Err(DecodeError { is_divisible: true, .. }) if middle > start => {
+                    pending.extend([middle..end, start..middle])
+                }
+                result => data.extend_from_slice(&result.map_err(|failure| failure.error)?[0]),
             }
         }
         let is_whole = *range == (0..reference.get_fragment_length());
@@ -281,7 +306,7 @@ impl ShardClient {
         reference: &Reference,
         parts: &[(usize, Range<u32>)],
         must_decode: bool,
-    ) -> Result<Vec<Bytes>, ReadError> {
+    ) -> Result<Vec<Bytes>, DecodeError> {
         let (geometry, length) = (get_geometry(reference)?, reference.get_fragment_length());
         let (data_count, mut fragments) =
             (usize::from(geometry.data_count), self.list_fragments(access, reference));
@@ -365,7 +390,7 @@ impl ShardClient {
                         source_count = source_count.max(data_count + delayed_sources.count());
                     }
                 }
-                else => return Err(classify_failures(fragments.iter().filter_map(|fragment| fragment.failure), geometry)),
+                else => return Err(DecodeError::from_failures(&fragments, geometry)),
             }
             if let Some(parts) =
                 parts.iter().map(|(index, range)| fragments[*index].get_bytes(range)).collect()

@@ -30,6 +30,8 @@ struct State {
     has_checked_files: bool,
     /// Checked whole since their damage began. Damage that lasts must not repeat that.
     checked_replicas: BTreeSet<ReplicaId>,
+    /// The end of each stored fragment that a sync could neither copy nor decode, by its shard and its first offset.
+    lost_fragments: BTreeMap<(ReplicaId, u64), u64>,
 }
 
 #[derive(Default)]
@@ -37,9 +39,21 @@ pub(crate) struct DamageList(Mutex<State>);
 
 impl DamageList {
     pub fn add_range(&self, replica: ReplicaId, range: Range<u64>) {
+        let is_lost = self.is_in_lost_fragment(replica, &range);
         let mut state = self.0.lock();
         state.pending.add_range(replica, range);
-        state.repairable.insert(replica);
+        state.repairable.extend((!is_lost).then_some(replica));
+    }
+
+    /// Damage within `offsets` of the shard `replica` no longer counts as repairable.
+    pub fn add_lost_fragment(&self, replica: ReplicaId, offsets: Range<u64>) {
+        self.0.lock().lost_fragments.insert((replica, offsets.start), offsets.end);
+    }
+
+    pub fn is_in_lost_fragment(&self, replica: ReplicaId, range: &Range<u64>) -> bool {
+        let state = self.0.lock();
+        let fragment = state.lost_fragments.range((replica, 0)..=(replica, range.start)).next_back();
+        fragment.is_some_and(|(_, &end)| range.end <= end)
     }
 
     /// No other member has an intact copy of `range`.
@@ -143,6 +157,7 @@ pub(crate) async fn run_repairs(target: &Arc<Target>) {
             if !state.pending.0.contains_key(&replica) {
                 has_progress = true;
                 state.checked_replicas.remove(&replica);
+                state.lost_fragments.retain(|&(shard, _), _| shard != replica);
             }
         }
         interval = if has_progress { POLL_INTERVAL } else { RETRY_BACKOFF.increase_delay(interval) };

@@ -10,7 +10,7 @@ use stripefs_controller_state::migration::begin::create_drain_intent;
 use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
 use stripefs_controller_state::migration::selection::{Decision, Operation};
 use stripefs_controller_state::migration::swap::is_ready_to_swap;
-use stripefs_controller_state::record::{FileRecord, MigrationKind, RepackCause, RunningMigration};
+use stripefs_controller_state::record::{FileRecord, MigrationKind, Movement, RepackCause, RunningMigration};
 use stripefs_layout::{BootTime, MigrationId, TargetId};
 use stripefs_planning::allocation::check_requested_pool;
 use stripefs_planning::hash::hash_pair;
@@ -188,7 +188,9 @@ impl Reconciler {
         if let ControlFlow::Break(change) = self.apply_hot_file_policy(step, migration) {
             return change;
         }
-        if self.apply_pause(step, migration) || record.is_aborting() {
+        let is_paused = self.apply_pause(step, migration);
+        self.detach_stalled_returns(step);
+        if is_paused || record.is_aborting() {
             return None;
         }
         let blocked_shards = self.list_blocked_origins(step);
@@ -263,6 +265,19 @@ impl Reconciler {
         let reason = format!("nothing could be copied for {STALL_TIMEOUT:?}");
         report_drain_blocker(step, &list_source_targets(record), &reason);
         abort(&reason)
+    }
+
+    /// Lets an aborted migration end without the moves back that cannot proceed, since the repack or the release that
+    /// resolves their cause waits for it. Those shards keep their sources, and continue as repairs.
+    fn detach_stalled_returns(&self, step: &mut Step) {
+        let shards = step.record.list_live_shards().map(|(_, shard)| shard);
+        for shard in shards.filter(|shard| shard.movement == Some(Movement::Back)) {
+            if self.shards.trackers[&shard.id].lacks_readable_source()
+                || step.is_due(self.migration.last_progress + STALL_TIMEOUT)
+            {
+                step.changes.push(FileChange::Shards(ShardChange::DetachReturn(shard.id)));
+            }
+        }
     }
 
     /// Returns whether a destination's object is lost, or is damaged and has failed the copy from all of its replicas.

@@ -108,6 +108,11 @@ impl ShardTracker {
             .then_some(FinishedSync { shard: shard.id, fence: shard.fence, stored_bytes, durable_counter })
     }
 
+    /// Returns whether the sync waits for fragments that no disk supplies.
+    pub fn lacks_readable_source(&self) -> bool {
+        self.has_lost_bytes.keys().any(|object| !self.synced_objects.contains(object))
+    }
+
     pub fn is_full(&self) -> bool {
         self.failure == Some(ShardFailure::Full)
     }

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use stripefs_layout::{Epoch, ReplicaId};
+use stripefs_protocol::coding::FragmentKey;
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ObjectIdentity;
 
@@ -38,9 +39,11 @@ pub(crate) async fn report_corrupt_fragment(
     let Ok(info) = target.read_store(move |store| store.get_shard_info(replica)).await else { return false };
     tracing::warn!(target = %target.id, %replica, ?offsets, "a fragment does not match its checksum");
     target.corrupt_fragments.0.lock().insert((replica, offsets.start));
+    let is_lost = target.damage.is_in_lost_fragment(replica, &offsets);
     target.damage.add_range(replica, offsets);
-    // A report would restart that sync. If it leaves the fragment corrupt, the next check reports it.
-    if target.syncs.is_running(replica, target.node.runtime.get_boot_time()) {
+    // A report would restart a running sync. If that leaves the fragment corrupt, the next check reports it. One that
+    // has failed to replace the fragment is repeated while a disk may still supply it.
+    if is_lost || target.syncs.is_running(replica, target.node.runtime.get_boot_time()) {
         return true;
     }
     let identity = ObjectIdentity { file: info.identity.file, ..ObjectIdentity::default() };
@@ -50,4 +53,11 @@ pub(crate) async fn report_corrupt_fragment(
         Problem::ShardIncomplete(info.identity.shard),
     );
     true
+}
+
+/// Call this if a sync can neither copy nor decode the fragment `key`. Has no effect unless `replica` stores it.
+pub(super) async fn record_lost_fragment(target: &Target, replica: ReplicaId, key: FragmentKey) {
+    if let Ok(Some(offsets)) = target.read_store(move |store| store.locate_fragment(replica, key)).await {
+        target.damage.add_lost_fragment(replica, offsets);
+    }
 }

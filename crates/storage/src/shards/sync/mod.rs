@@ -8,11 +8,13 @@
 //! | `surplus` | Selects the surplus fragments that are still needed |
 //! | `sweep` | Deletes the unreferenced fragments |
 //! | `fetch` | Copies or decodes a fragment |
+//! | `source_repair` | Replaces the corrupt fragments of the sources that a migration keeps |
 
 mod fetch;
 mod pace;
 mod progress;
 mod scan;
+mod source_repair;
 mod surplus;
 mod sweep;
 mod task;

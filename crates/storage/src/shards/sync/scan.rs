@@ -15,6 +15,7 @@ use stripefs_protocol::storage::{ObjectAccess, StorageError};
 use stripefs_rpc::Lane;
 
 use super::progress::{Outcome, ShardSync, SuspectedLoss};
+use super::source_repair::repair_sources;
 use super::surplus::select_unneeded_keys;
 use super::sweep::ReferencedKeys;
 use crate::target::Target;
@@ -96,7 +97,11 @@ impl ObjectScan {
             }
             let offsets = target.locate_intact_fragments(sync.replica, fenced.keys().copied().collect());
             let fragments = fenced.into_values().zip(offsets.await.map_err(Outcome::Failed)?);
-            missing.extend(fragments.filter_map(|(fragment, offset)| offset.is_none().then_some(fragment)));
+            let mut stored = Vec::new();
+            for (fragment, offset) in fragments {
+                if offset.is_some() { stored.push(fragment) } else { missing.push(fragment) }
+            }
+            repair_sources(target, sync, &call, &stored).await;
         }
         if self.next_offset.is_none() {
             self.delete_garbage(target, sync).await.map_err(Outcome::Failed)?;

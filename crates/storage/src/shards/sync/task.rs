@@ -17,6 +17,7 @@ use tokio::sync::SemaphorePermit;
 use super::fetch::FragmentFetcher;
 use super::progress::{Outcome, ShardSync};
 use super::scan::{MissingFragment, ObjectScan};
+use crate::shards::corruption::record_lost_fragment;
 use crate::target::Target;
 
 /// Their references take about 25 MiB at 8+2. Each object can exceed its share by one page.
@@ -134,6 +135,9 @@ impl Batch<'_> {
             Err(error) => {
                 if error == ReadError::Unreadable {
                     self.fetcher.remove_readable_slices(&call, &mut fragment).await;
+                }
+                if error != ReadError::Unavailable {
+                    record_lost_fragment(self.target, self.sync.replica, key).await;
                 }
                 let record_error = |scan: &mut ObjectScan| {
                     scan.record_fetch_error(fragment, error, call.capability.generation)

@@ -1,12 +1,39 @@
 //! Syncs whose sources are unreadable, absent or silent for a while.
 
-use stripefs_protocol::metadata::DiskHealth;
+use stripefs_engine::StoredFragment;
+use stripefs_layout::ReplicaId;
+use stripefs_protocol::metadata::{DiskHealth, PauseMigrations};
 use stripefs_protocol::storage::StorageRequest;
 
 use super::repair::choose_unpaired_servers;
 use super::*;
 
 impl Setup {
+    /// Returns the fragments of all shards on `server`.
+    fn list_fragments(&self, server: usize) -> Vec<(ReplicaId, StoredFragment)> {
+        let disk = &self.cluster.disks[server];
+        let replicas = disk.list_replicas(None, usize::MAX).unwrap().into_iter().map(|stored| stored.replica);
+        let list_shard = |replica| {
+            let fragments = disk.list_fragments(replica, None, None, usize::MAX).unwrap_or_default();
+            fragments.into_iter().map(move |fragment| (replica, fragment))
+        };
+        replicas.flat_map(list_shard).collect()
+    }
+
+    /// Corrupts the first block of each fragment on `server`.
+    fn corrupt_first_blocks(&self, server: usize) {
+        for (replica, StoredFragment { offsets, .. }) in self.list_fragments(server) {
+            self.cluster.disks[server].corrupt_range(replica, offsets.start..offsets.start + 1);
+        }
+    }
+
+    /// Returns whether any target has damage, and whether any has repairable damage.
+    async fn get_damage_flags(&self) -> (bool, bool) {
+        let servers = self.get_status().await.servers;
+        let targets = || servers.iter().flat_map(|server| &server.targets);
+        (targets().any(|target| target.has_damage), targets().any(|target| target.has_repairable_damage))
+    }
+
     /// Delays the servers' reads of the fragments on `servers`.
     fn delay_fragment_reads(&self, servers: impl IntoIterator<Item = usize>, delay: Duration) {
         let addresses = Vec::from_iter(servers.into_iter().map(|index| get_address(index as u8 + 1)));
@@ -129,21 +156,17 @@ async fn corrupt_blocks_at_different_offsets_of_a_codeword_are_all_repaired() {
     wait_until("all fragments are intact", async || setup.cluster.disks.iter().all(is_intact)).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_rebuild_ends_once_the_lost_bytes_of_a_codeword_are_overwritten() {
+/// Loses bytes to bad blocks and a lost server, runs `action`, and expects a rebuild after the overwrite of those bytes.
+async fn assert_rebuild_after_overwrite(action: impl AsyncFnOnce(&Setup, &CodedFile)) {
     const BLOCK_BYTES: u64 = 4 * KIB;
     let setup = Setup::start(8).await;
     let file = setup.create_file(0..6).await;
     sleep_seconds(5).await;
-    let disk = &setup.cluster.disks[1];
-    for stored in disk.list_replicas(None, usize::MAX).unwrap() {
-        for fragment in disk.list_fragments(stored.replica, None, None, usize::MAX).unwrap_or_default() {
-            disk.corrupt_range(stored.replica, fragment.offsets.start..fragment.offsets.start + 1);
-        }
-    }
+    setup.corrupt_first_blocks(1);
     setup.destroy_servers(&[0]).await;
     sleep_seconds(30).await;
     assert_eq!(setup.get_status().await.data.damaged_file_count, 1);
+    action(&setup, &file).await;
 
     // The first block of each data fragment.
     for offset in (0..UNIT_COUNT * UNIT).step_by(UNIT as usize / 4) {
@@ -153,6 +176,80 @@ async fn a_rebuild_ends_once_the_lost_bytes_of_a_codeword_are_overwritten() {
     setup.wait_until_redundant().await;
     wait_until("nothing is damaged", async || setup.get_status().await.data.damaged_file_count == 0).await;
     setup.assert_redundancy(&file, 1..8).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_ends_once_the_lost_bytes_of_a_codeword_are_overwritten() {
+    assert_rebuild_after_overwrite(async |_, _| {}).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_move_back_of_an_undecodable_fragment_does_not_block_its_repack() {
+    assert_rebuild_after_overwrite(async |setup, _| {
+        setup.set_state([1], ServerState::Draining).await;
+        sleep_seconds(5).await;
+        setup.set_state([1], ServerState::Active).await;
+    })
+    .await;
+    assert_rebuild_after_overwrite(async |setup, file| {
+        let id = setup.start_migration(file, create_placement(2..8), None).await;
+        let phase = setup.wait_for_migration(id).await;
+        assert!(matches!(phase, MigrationPhase::Aborted { .. }), "{phase:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_fragments_on_the_source_of_a_paused_move_are_replaced() {
+    let setup = Setup::start(12).await;
+    let file = setup.seal_file(setup.create_file(0..6).await).await;
+    let migration = setup.start_migration(&file, create_placement(6..12), Some(UNIT)).await;
+    sleep_seconds(10).await;
+    let pause = |id| PauseMigrations { id, ids: Some(vec![migration]), is_paused: true };
+    setup.client.get_administration().call_with_id(pause).await.unwrap();
+    setup.corrupt_first_blocks(0);
+    file.assert_content().await;
+    wait_until("the damage is reported", async || setup.get_damage_flags().await.0).await;
+    wait_until("the damage is repaired", async || !setup.get_damage_flags().await.0).await;
+
+    let fragments = setup.list_fragments(0);
+    assert!(!fragments.is_empty());
+    for (replica, fragment) in fragments {
+        setup.cluster.disks[0].read_fragment(replica, fragment.key, 0..u32::MAX).unwrap();
+    }
+    assert_eq!(setup.get_report(migration).await.phase, MigrationPhase::Copying);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_fragments_of_undecodable_codewords_do_not_count_as_repairable() {
+    let setup = Setup::start(6).await;
+    let file = setup.seal_file(setup.create_file([]).await).await;
+    (0..2).for_each(|server| setup.corrupt_first_blocks(server));
+    assert!(file.file.read_at(0, usize::MAX).await.is_err());
+    sleep_seconds(40).await;
+    for _ in 0..60 {
+        assert!(file.file.read_at(0, usize::MAX).await.is_err());
+        assert_eq!(setup.get_damage_flags().await, (true, false));
+        sleep_seconds(1).await;
+    }
+    assert_eq!(setup.get_status().await.data.damaged_file_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_across_fragments_needs_no_other_block_while_a_server_is_down() {
+    const FRAGMENT_BYTES: u64 = UNIT / 4;
+    let setup = Setup::start(6).await;
+    let file = setup.seal_file(setup.create_file([]).await).await;
+    drop(setup.disconnect_server(0));
+    for (replica, StoredFragment { offsets, .. }) in setup.list_fragments(1) {
+        let middle = offsets.start.midpoint(offsets.end);
+        setup.cluster.disks[1].corrupt_range(replica, middle..middle + 1);
+    }
+    for boundary in (0..UNIT_COUNT * UNIT).step_by(FRAGMENT_BYTES as usize).filter(|offset| offset % UNIT > 0)
+    {
+        let expected = create_data((boundary / UNIT) as u8 + 1, 200);
+        assert_eq!(file.file.read_at(boundary - 100, 200).await, Ok(expected), "boundary = {boundary}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
