@@ -16,6 +16,7 @@ mod move_plan;
 pub mod moves;
 pub mod object_sizes;
 pub mod placement;
+pub mod rebuild_check;
 pub mod recode;
 pub mod repack;
 pub mod restripe;

@@ -129,7 +129,7 @@ impl<'a> Candidates<'a> {
         self.required_bytes
     }
 
-    fn is_eligible(&self, target: TargetId) -> bool {
+    pub(crate) fn is_eligible(&self, target: TargetId) -> bool {
         let server = &self.cluster.get_server(target).record;
         (self.cluster.is_available(target) || (self.includes_slow && self.cluster.is_working(target)))
             && (server.state == ServerState::Active

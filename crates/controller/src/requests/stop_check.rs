@@ -16,6 +16,7 @@ use stripefs_planning::failover::list_unfenced_write_sets;
 use stripefs_planning::groups::choose_geometry;
 use stripefs_planning::object_sizes::ObjectSizes;
 use stripefs_planning::placement::Candidates;
+use stripefs_planning::rebuild_check::{RebuildCheck, list_stopped_shards};
 use stripefs_planning::trust::{awaits_comparison, can_fence_write_set};
 use stripefs_protocol::metadata::{
     CheckServerStop, DamageState, MetadataError, ShardState, StopBlocker, StopCheck,
@@ -80,12 +81,18 @@ impl Controller {
     ) -> Result<Vec<(FileId, StopBlocker)>, StoreError> {
         let (cluster, mut spare_pools, mut blockers) =
             (self.get_confirmed_cluster(), BTreeMap::new(), Vec::new());
+        let mut rebuilds = None;
         for &file in files {
             let Some(record) = self.find_usable_record(view, file)? else { continue };
             let min_copies = record.get_min_copy_count(self.options.min_copies);
             let seal_end = record.load_seal_end(view, file)?;
             let blocker =
                 find_stop_blocker(&cluster, &record, seal_end, stopped, damage, &mut spare_pools, min_copies);
+            let blocker = blocker.or_else(|| {
+                list_stopped_shards(&record, stopped).next()?;
+                let rebuilds = rebuilds.get_or_insert_with(|| RebuildCheck::new(&cluster, stopped));
+                (!rebuilds.reserve_rebuild(&record, file.0)).then_some(StopBlocker::NoSpace)
+            });
             blockers.extend(blocker.map(|blocker| (file, blocker)));
         }
         Ok(blockers)
@@ -195,7 +202,11 @@ fn find_stop_blocker(
     if spare.best_targets.len() < min_copies.into() {
         return Some(StopBlocker::TooFewDomains);
     }
-    (!can_replace_members(cluster, record, stopped, spare, min_copies)).then_some(StopBlocker::NoSpace)
+    // A `RebuildCheck` sums the shards of only one batch of files.
+    let lacks_space = (spare.free_bytes < spare.stopped_bytes
+        && list_stopped_shards(record, stopped).next().is_some())
+        || !can_replace_members(cluster, record, stopped, spare, min_copies);
+    lacks_space.then_some(StopBlocker::NoSpace)
 }
 
 /// The targets of one pool that can take data after the stop. They are the same for all of the pool's files.
@@ -203,10 +214,14 @@ struct SpareTargets {
     /// The one with the most free space in each failure domain.
     best_targets: Vec<TargetId>,
     /// The copy limit of each target, and their sum.
-    free_sizes: Vec<u64>,
+    free_sizes: Vec<(TargetId, u64)>,
     free_bytes: u64,
     /// What the pool's stopped targets store.
     stopped_bytes: u64,
+    /// For each failure domain, the sum of its copy limits.
+    domain_free_bytes: BTreeMap<String, u64>,
+    /// For each failure domain, the replacements of the checked objects that keep a copy there.
+    excluded_bytes: BTreeMap<String, u64>,
 }
 
 impl SpareTargets {
@@ -215,9 +230,12 @@ impl SpareTargets {
         // A drain can end at any time, and its server then takes no data.
         let candidates = Candidates::new(cluster, &placement, 0, false);
         let (mut best_targets, mut free_sizes) = (BTreeMap::new(), Vec::new());
+        let mut domain_free_bytes = BTreeMap::<String, u64>::new();
         for target in candidates.list_targets(0).filter(|target| !stopped.contains(target)) {
             let space = cluster.get_space(target);
-            free_sizes.push(space.get_copy_limit());
+            free_sizes.push((target, space.get_copy_limit()));
+            let domain_bytes = domain_free_bytes.entry(cluster.get_domain(target).into()).or_default();
+            *domain_bytes = domain_bytes.saturating_add(space.get_copy_limit());
             let ranked = ((space.has_free_space(0), space.get_copy_limit()), target);
             let best = best_targets.entry(cluster.get_domain(target)).or_insert(ranked);
             *best = ranked.max(*best);
@@ -228,18 +246,50 @@ impl SpareTargets {
         let stopped_bytes =
             in_pool.map(|&target| cluster.get_space(target).usage.stored_bytes).fold(0, u64::saturating_add);
         let best_targets = best_targets.into_values().map(|(_, target)| target).collect();
-        let free_bytes = free_sizes.iter().copied().fold(0, u64::saturating_add);
-        Self { best_targets, free_sizes, free_bytes, stopped_bytes }
+        let free_bytes = domain_free_bytes.values().copied().fold(0, u64::saturating_add);
+        Self {
+            best_targets,
+            free_sizes,
+            free_bytes,
+            stopped_bytes,
+            domain_free_bytes,
+            excluded_bytes: BTreeMap::new(),
+        }
     }
 
     /// Returns whether the data of the stopped targets fits if all of it is in replicas of `replica_bytes`. A replica is
     /// rebuilt whole, and in any order, so a smaller remainder of a target does not count.
     fn can_take_replicas(&self, replica_bytes: u64) -> bool {
-        let Some(surplus_bytes) = self.free_bytes.checked_sub(self.stopped_bytes) else { return false };
+        self.can_store_bytes(self.stopped_bytes, replica_bytes, self.free_bytes, |_| true)
+    }
+
+    /// Adds the replacement of an object that keeps a copy in `domain`. Returns whether all of those fit in the other
+    /// domains. If not, other replicas must move first, and overwrites can fill a target meanwhile.
+    fn reserve_outside_domain(&mut self, cluster: &ClusterMap, domain: &str, replica_bytes: u64) -> bool {
+        let sum = self.excluded_bytes.entry(domain.into()).or_default();
+        *sum = sum.saturating_add(replica_bytes);
+        let required_bytes = *sum;
+        let free_bytes =
+            self.free_bytes.saturating_sub(self.domain_free_bytes.get(domain).copied().unwrap_or(0));
+        self.can_store_bytes(required_bytes, replica_bytes, free_bytes, |target| {
+            cluster.get_domain(target) != domain
+        })
+    }
+
+    /// `free_bytes` is the sum of the copy limits of the targets that `is_usable` accepts.
+    fn can_store_bytes(
+        &self,
+        required_bytes: u64,
+        replica_bytes: u64,
+        free_bytes: u64,
+        is_usable: impl Fn(TargetId) -> bool,
+    ) -> bool {
+        let Some(surplus_bytes) = free_bytes.checked_sub(required_bytes) else { return false };
+        let usable = self.free_sizes.iter().filter(|(target, _)| is_usable(*target));
         // The first condition implies the second, and spares most objects a pass over all targets.
         replica_bytes.saturating_mul(self.free_sizes.len() as u64) <= surplus_bytes
-            || self.free_sizes.iter().map(|bytes| bytes / replica_bytes).fold(0, u64::saturating_add)
-                >= self.stopped_bytes / replica_bytes
+            || usable.map(|(_, bytes)| bytes / replica_bytes).fold(0, u64::saturating_add)
+                >= required_bytes / replica_bytes
     }
 }
 
@@ -249,7 +299,7 @@ fn can_replace_members(
     cluster: &ClusterMap,
     record: &FileRecord,
     stopped: &BTreeSet<TargetId>,
-    spare: &SpareTargets,
+    spare: &mut SpareTargets,
     min_copies: u8,
 ) -> bool {
     record.objects.iter().all(|object| {
@@ -263,6 +313,9 @@ fn can_replace_members(
             required_bytes = required_bytes.max(usage.stored_bytes / usage.replica_count.max(1));
         }
         spare.can_take_replicas(required_bytes)
+            && staying.iter().all(|copy| {
+                spare.reserve_outside_domain(cluster, cluster.get_domain(copy.target), required_bytes)
+            })
             && spare.best_targets.iter().any(|&target| {
                 staying.iter().all(|copy| cluster.get_domain(copy.target) != cluster.get_domain(target))
                     && cluster.get_space(target).has_free_space(required_bytes)

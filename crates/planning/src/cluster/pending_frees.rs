@@ -1,6 +1,6 @@
 //! The bytes that targets still report although nothing needs them, so that a write waits only if they make room for it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use stripefs_layout::TargetId;
 
@@ -71,6 +71,16 @@ impl ClusterMap {
                 target.usage.stored_bytes -= bytes;
                 target.usage.available_bytes = target.usage.available_bytes.saturating_add(bytes);
             }
+        }
+        cluster.update_pools();
+        cluster
+    }
+
+    /// Returns the map in which `targets` are lost.
+    pub(crate) fn assume_loss(&self, targets: &BTreeSet<TargetId>) -> Self {
+        let mut cluster = self.clone();
+        for &id in targets {
+            cluster.targets.entry(id).and_modify(|target| target.record.is_lost = true);
         }
         cluster.update_pools();
         cluster

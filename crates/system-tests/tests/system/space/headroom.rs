@@ -215,7 +215,7 @@ async fn fill_pairs_of_servers() -> (Setup, Vec<Arc<File>>, u64) {
         write_records(file, size).await.unwrap();
     }
     sleep_seconds(10).await;
-    assert_eq!(setup.list_stop_blockers(0).await, []);
+    assert_eq!(setup.list_stop_blockers(0).await, [StopBlocker::NoSpace]);
     (setup, files, size)
 }
 
@@ -325,4 +325,28 @@ async fn overwrites_keep_their_code_in_a_full_pool_beside_one_with_space() {
         "{old_bytes}: {:?}",
         setup.list_stored_bytes()
     );
+}
+
+/// Returns whether the stop of a server was approved. Has its own runtime, because a cluster's tasks run until that ends.
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn check_stop_of_coded_pool<const N: usize>(file_count: u64, stripe_count: u32, percent: u64) -> bool {
+    let setup = Setup::start([16; N]).await;
+    let size = setup.get_available_bytes().await * percent / 100 / file_count;
+    setup.write_files(file_count, stripe_count, size / RECORD_BYTES * RECORD_BYTES).await;
+    if !setup.list_stop_blockers(0).await.is_empty() {
+        return false;
+    }
+    setup.stop_server(0).await;
+    sleep_seconds(400).await;
+    assert_eq!(setup.count_degraded_objects().await, 0, "{N} servers, {file_count} files, {percent}%");
+    true
+}
+
+#[test]
+fn a_stop_is_approved_only_if_the_rebuild_of_whole_shards_ends() {
+    assert!(check_stop_of_coded_pool::<6>(1, 8, 95));
+    assert!(check_stop_of_coded_pool::<8>(3, 8, 86));
+    check_stop_of_coded_pool::<8>(1, 8, 86);
+    check_stop_of_coded_pool::<7>(1, 8, 95);
+    check_stop_of_coded_pool::<8>(3, 1, 90);
 }
