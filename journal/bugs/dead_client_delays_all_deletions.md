@@ -9,7 +9,7 @@
 **Fix.** The files in an inherited session's committed list are retained until it reasserts. Other orphans wait only for the sessions that have been silent for under 5 s.
 The retention of an expired session already relies on that list.
 
-**Not changed.** The sources of migrations still wait for all sessions. A new session's first renewal can assert a lock before the list has its file, and only
-the earlier session's retention covers that, which keeps no old replicas.
+**Migrations.** Their old replicas waited for all sessions too. They now follow the same rule: until every session has reasserted or expired, only a retained
+file keeps them. That includes the retentions of expired sessions, because a new session's first renewal can assert a lock before the list has its file.
 
-**Test.** `a_silent_session_keeps_only_its_own_files_under_a_new_leader`.
+**Tests.** `a_silent_session_keeps_only_its_own_files_under_a_new_leader`, `a_silent_client_keeps_only_the_old_replicas_of_its_own_files_under_a_new_leader`.

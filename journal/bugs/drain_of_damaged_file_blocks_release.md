@@ -15,4 +15,5 @@ source, it then waits until that restripe is cancelled.
 
 **Cost.** That migration ends as aborted.
 
-**Limit.** A restripe that was queued before the release still precedes it. `migration cancel` removes it.
+**Earlier restripes.** A recovery at any position of the queue aborts the moves and restripes before it (`select_operation`):
+`the_release_of_a_damaged_file_waits_for_no_earlier_restripe`.

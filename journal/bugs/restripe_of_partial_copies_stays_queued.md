@@ -12,4 +12,7 @@
 
 **Cost.** None.
 
-**Limit.** By the source, an automatic repack still waits, and so does the restripe of an object with a lost member.
+**Automatic repacks.** An optional one stayed queued for a file with a lost or partial object, and 16 of them stop all repacks of old files. It is now aborted too,
+since nothing queues it again for a damaged file: `the_optional_repack_of_a_file_with_a_lost_object_leaves_the_queue`.
+
+**Limit.** The repack of a drain or a repair still waits. The object's disks may return with references to the old groups, so it could not free them.

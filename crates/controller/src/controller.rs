@@ -53,6 +53,8 @@ pub trait LayoutLocks: Send + Sync + 'static {
     fn recall_read_leases(&self, file: FileId) -> bool;
     /// Returns until when a slow client has asked that `file` keeps its generation.
     fn get_generation_hold_end(&self, file: FileId) -> BootTime;
+    /// Delays the truncates of `file` that begin within `duration`, as a slow client can.
+    fn hold_generation(&self, file: FileId, duration: Duration);
 }
 
 /// Returns a file's owner, its mode without an ACL, and its inode's change time, which only the namespace can read.

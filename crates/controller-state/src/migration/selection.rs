@@ -116,6 +116,10 @@ impl FileRecord {
             | MigrationKind::Repack { cause: RepackCause::Migration, .. }
             | MigrationKind::Restore
             | MigrationKind::Import => Operation::Restripe,
+            // Nothing queues an optional repack of a damaged file again, so it can be refused like a requested one.
+            MigrationKind::Repack { .. } if self.is_damaged() && !intent.is_urgent_repack() => {
+                Operation::Restripe
+            }
             MigrationKind::Repack { .. } => Operation::Repack,
             MigrationKind::Job(ArchiveJob::Archive(_)) => Operation::Archive,
             MigrationKind::Job(ArchiveJob::Release) if self.is_recoverable() => Operation::Recovery,

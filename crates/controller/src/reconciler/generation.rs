@@ -13,9 +13,11 @@ use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_planning::groups::needs_groups;
 use stripefs_planning::hash::hash_pair;
 use stripefs_protocol::metadata::{MetadataError, estimate_stored_bytes};
+use stripefs_protocol::storage::StorageError;
+use stripefs_rpc::CallError;
 
 use super::configure::align_to_batch;
-use super::{Reconciler, Step};
+use super::{CallResult, Reconciler, Step};
 use crate::barrier_check::{BarrierCause, check_barrier};
 use crate::barrier_pause::BarrierTimer;
 use crate::conditions::Condition;
@@ -23,6 +25,10 @@ use crate::{ControllerOptions, LayoutLocks};
 
 /// The time that writers get to report that they have closed the file.
 const SEAL_DEMAND_LIFETIME: Duration = Duration::from_millis(250);
+/// After this many calls in sequence that new generations have voided, the recode of a drain or a repair delays truncates.
+const MAX_VOIDED_CALL_COUNT: u32 = 8;
+/// Outlasts the backoff after those calls.
+const RECODE_HOLD_DURATION: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub struct GenerationState {
@@ -41,6 +47,8 @@ pub struct GenerationState {
     revoked_generation: Generation,
     /// At the last exchange of the lock state.
     was_rewriting: bool,
+    /// The recode calls that new generations have voided since the last one that was answered, or the last hold.
+    voided_call_count: u32,
     pub(super) barriers: BarrierTimer,
     /// The earliest time at which the frozen objects are asked for their writes again.
     pub next_write_query_time: BootTime,
@@ -52,6 +60,16 @@ impl GenerationState {
     pub fn add_write_demand(&mut self, range: Range<u64>, now: BootTime) {
         self.write_ranges.push(range);
         self.restart_seal_delay(now);
+    }
+
+    pub fn record_recode_result<T>(&mut self, result: &CallResult<T>) {
+        match result {
+            Ok(_) => self.voided_call_count = 0,
+            Err(CallError::Service(StorageError::StaleGeneration { .. })) => {
+                self.voided_call_count = self.voided_call_count.saturating_add(1)
+            }
+            Err(_) => {}
+        }
     }
 
     pub fn add_seal_demand(&mut self, now: BootTime) {
@@ -89,6 +107,12 @@ impl Reconciler {
             .is_some()
         {
             locks.recall_read_leases(self.file);
+        }
+        if self.generation.voided_call_count >= MAX_VOIDED_CALL_COUNT
+            && record.get_recode().is_some_and(|recode| recode.intent.is_urgent_repack())
+        {
+            self.generation.voided_call_count = 0;
+            locks.hold_generation(self.file, RECODE_HOLD_DURATION);
         }
         record.seal_state == SealState::Unsealed && locks.has_writers(self.file)
     }

@@ -345,6 +345,7 @@ impl Reconciler {
                 }
             }
             Event::Recode { object, call, result } => {
+                self.generation.record_recode_result(&result);
                 if let Some(object) = record.find_object(object) {
                     self.handle_recode_result(object, call, result, now);
                 }

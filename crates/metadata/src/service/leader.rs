@@ -107,7 +107,8 @@ impl LayoutLocks for SharedSessions {
 
     fn has_older_lock(&self, file: FileId, generation: Generation) -> bool {
         let table = self.table.lock();
-        !table.is_recovered() || table.locks.get_oldest_generation(file).is_some_and(|held| held < generation)
+        table.may_have_unknown_lock(file)
+            || table.locks.get_oldest_generation(file).is_some_and(|held| held < generation)
     }
 
     fn confirm_open_files(&self, files: Vec<FileId>) -> futures::future::BoxFuture<'_, Vec<FileId>> {
@@ -120,6 +121,10 @@ impl LayoutLocks for SharedSessions {
 
     fn get_generation_hold_end(&self, file: FileId) -> BootTime {
         self.barrier_pauses.get_hold_end(file).unwrap_or_default()
+    }
+
+    fn hold_generation(&self, file: FileId, duration: Duration) {
+        self.barrier_pauses.hold_generation(file, duration, self.runtime.get_boot_time());
     }
 
     fn has_writers(&self, file: FileId) -> bool {

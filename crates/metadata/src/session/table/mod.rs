@@ -181,7 +181,7 @@ impl SessionTable {
         }
     }
 
-    /// Returns whether the table has every lock that a client holds. No old replica is freed until it has.
+    /// Returns whether the table has every lock that a client holds.
     pub fn is_recovered(&self) -> bool {
         self.unknown_session_count == 0 && self.recovery_time_left.is_zero()
     }
@@ -189,6 +189,11 @@ impl SessionTable {
     /// The listed files of a silent session are retained, so other orphans need not wait for its expiry.
     pub fn can_delete_orphans(&self) -> bool {
         self.is_recovered() || !self.may_have_unknown_writers()
+    }
+
+    /// Returns whether a client may still reassert a lock on `file`. Its old replicas stay until then.
+    pub fn may_have_unknown_lock(&self, file: FileId) -> bool {
+        !self.can_delete_orphans() || (!self.is_recovered() && self.locks.is_retained(file))
     }
 
     /// Returns whether a session that is not silent may still reassert a lock for writing. A seal is always safe, so

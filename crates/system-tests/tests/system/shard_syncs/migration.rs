@@ -304,3 +304,21 @@ async fn a_drain_names_the_limited_or_paused_restripe_that_it_waits_for() {
         set_pause(&setup, Some(vec![id]), true).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_client_keeps_only_the_old_replicas_of_its_own_files_under_a_new_leader() {
+    let setup = Setup::start(12).await;
+    let unused = setup.create_named_file("/unused", Coding::Fixed(GEOMETRY), create_placement(0..6)).await;
+    let held = setup.create_file(0..6).await;
+    let (silent_client, link) = setup.cluster.start_client(WaitPolicy::Timeout);
+    let _reader = silent_client.open_file(ROOT, held.file.get_id(), libc::R_OK as u8).await.unwrap();
+    link.set_interceptor(|_| Fault::Refuse);
+    setup.cluster.consensus.set_leader(Some(0), Default::default());
+    for file in [&unused, &held] {
+        setup.start_migration(file, create_placement(6..12), None).await;
+    }
+    sleep_seconds(15).await;
+    let shards = setup.cluster.disks[..6].iter().flat_map(|disk| list_shards(disk));
+    assert_eq!(BTreeSet::from_iter(shards.map(|(file, _)| file)), [held.file.get_id()].into());
+    setup.wait_until_empty(&[0, 1, 2, 3, 4, 5]).await;
+}

@@ -272,3 +272,60 @@ async fn short_returns_without_a_restart_do_not_restart_the_delay_of_a_rebuild()
         assert_eq!(setup.count_shard_bytes([6]) > 0, expects_rebuild);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_optional_repack_of_a_file_with_a_lost_object_leaves_the_queue() {
+    let setup = Setup::start_with(8, |options| {
+        (options.controller.repack_age, options.controller.min_repack_bytes) = (Duration::from_secs(10), UNIT)
+    })
+    .await;
+    let set_pause = async |is_paused| {
+        let request = |id| stripefs_protocol::metadata::PauseMigrations { id, ids: None, is_paused };
+        setup.client.get_administration().call_with_id(request).await.unwrap();
+    };
+    set_pause(true).await;
+    let file = setup.create_file(0..6).await;
+    for index in 0..UNIT_COUNT {
+        file.file.write_at(index * UNIT + 1, create_data(index as u8 + 1, UNIT - 1)).await.unwrap();
+    }
+    let file = setup.seal_file(file).await;
+    assert_eq!(setup.get_status().await.data.queued_migration_count, 1);
+    let Ok(StripingReport::File { objects, .. }) = setup.client.get_striping(file.file.get_id()).await else {
+        panic!("the file has no layout")
+    };
+    let servers = Vec::from_iter(objects[0].replicas.iter().map(|replica| replica.server.0 as usize));
+    setup.destroy_servers(&servers).await;
+    sleep_seconds(20).await;
+    set_pause(false).await;
+    wait_until("the queue is empty", async || setup.get_status().await.data.queued_migration_count == 0)
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn frequent_truncates_starve_no_rebuild() {
+    // With six servers, the rebuild is a recode.
+    for server_count in [7, 6] {
+        let setup = Setup::start(server_count).await;
+        let file = setup.create_named_file("/file", Coding::Automatic, create_placement(0..6)).await;
+        for link in &setup.cluster.server_links {
+            link.set_interceptor(|request| match request {
+                Request::Storage(StorageRequest::ReadFragment(_)) => Fault::Delay(Duration::from_millis(50)),
+                _ => Fault::None,
+            });
+        }
+        setup.destroy_servers(&[0]).await;
+        let run_truncates = async {
+            loop {
+                let start_time = Instant::now();
+                file.file.set_size(UNIT_COUNT * UNIT).await.unwrap();
+                assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
+                sleep(Duration::from_millis(30)).await;
+            }
+        };
+        tokio::select! {
+            () = setup.wait_until_redundant() => {}
+            _ = run_truncates => {}
+        }
+        setup.assert_redundancy(&file, 1..server_count.into()).await;
+    }
+}
