@@ -46,7 +46,7 @@ No test reaches the rule that a replica which may lack a committed recode answer
 ## Known costs
 
 - Each generation voids the codewords in flight, and the next call reads them again. Sweeps back off, but truncates that follow each other faster than one
-  codeword is read and stored delay a recode for as long as they last.
+  codeword is read and stored delay an optional recode for as long as they last. That of a drain or a repair [delays them instead](bugs/truncates_starve_recode.md).
 - The slices of shared codewords are always rewritten, because a primary does not know whether the other parts are live.
 - A pool of six domains keeps its reserve of 1/16, although no file is stored twice. Without it, six targets of 16 MiB with one file of 95% of the offer
   stayed degraded after the loss of a server; with it they are rebuilt. At 100% they stay degraded either way. A copy leaves a margin on each target, which

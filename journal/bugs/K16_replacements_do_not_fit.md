@@ -48,8 +48,11 @@ The test now accepts `NoSpace` only if two servers lack that space, and stops th
 ## Open: overwrites that outrun a move
 
 A move of a large replica takes long, and overwrites can fill the replacement's target before it ends. They then get `ENOSPC` after 4 s.
-`overwrites_succeed_before_other_replicas_have_moved` shows it with paused migrations. A fix needs one assignment of all replacements, which no file's
-reconciler can compute, and `ok-to-stop` would have to refuse wherever that needs a move. It was not built.
+`overwrites_succeed_before_other_replicas_have_moved` shows it with paused migrations.
+
+**Fixed in part: the answer of `ok-to-stop`.** A replacement cannot use the failure domain of its object's surviving copy. For each domain, the check now sums the objects
+that survive there, and refuses unless they fit in the others. For equal objects that is Hall's condition, so it refuses exactly if every assignment needs a move, as in that test.
+It does not help an unplanned loss. And each file still chooses its target alone, so an approved stop can need a move that a better assignment would have avoided.
 
 ## Open: a full pool stays degraded
 

@@ -5,7 +5,6 @@ import os
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from fault_cluster import run_program
 from local_cluster import generate_bytes
@@ -99,16 +98,3 @@ def write_until_full(descriptor, record, max_record_count):
                 raise
             return record_count
     return max_record_count
-
-
-def corrupt_stored_bytes(cluster, pattern):
-    _, path, offset = locate_stored_bytes(cluster, pattern)
-    with open(path, "r+b") as file:
-        os.pwrite(file.fileno(), bytes([pattern[0] ^ 255]), offset)
-
-
-def locate_stored_bytes(cluster, pattern):
-    """Return the server's name, the segment's path and the offset of the only stored copy of `pattern`."""
-    paths = Path(cluster.directory).glob("nodes/storage-*/data/*/segment-*")
-    [location] = [(path.parts[-4], path, offset) for path in paths if (offset := path.read_bytes().find(pattern)) >= 0]
-    return location
