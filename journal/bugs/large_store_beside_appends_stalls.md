@@ -1,6 +1,14 @@
-# `msync` of a large store took 14 to 21 s
+# `msync` of a large store took 14 to 26 s
 
-**Open.** An independent tester's random load showed it, on busy CPUs. One thread alternated AIO appends with stores of up to 800 KiB to a coded file, while another mount ran `sendfile` and `utimes`.
+**Found by** an independent tester (a model), with a random load on busy CPUs. 0.5.0 has it too.
 
-Without a fault, the slowest `msync` took 14 to 21 s in six of six episodes on 0.5.0, and 18 to 19 s in two on a later development build. Beside faults and migrations, one write-back ran for over 80 s.
-It kept sending requests to the storage servers. The cause is not confirmed, and no fix was tried. By the source, a write-back that conflicts twice splits its merged writes, down to one request for each run of changed bytes.
+**Symptom.** One thread stored up to 800 KiB, of which one or two bytes in eight changed, while another mount ran `utimes` in a loop. `msync` took 25.9 s without a fault, and at most 0.09 s without the `utimes`.
+The appends, the code and `sendfile` in the first report were not the cause.
+
+**Cause.** Each `utimes` starts a generation. A write-back counted that refusal as a conflict, and split its merged write eightfold. The longer pass then met another generation, down to one request for each of 90,000 runs.
+
+**Fix.** A new generation splits nothing. The client asks the leader to hold the next one for long enough. The slowest call of that load then took 0.6 s.
+
+**Test.** `page_leases::frequent_generations_neither_split_nor_starve_a_merged_write_back`.
+
+**Cost.** The other mount's `utimes` or truncate can wait for that hold, at most 2.5 s.

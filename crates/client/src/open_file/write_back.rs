@@ -23,6 +23,7 @@ use crate::{Error, Result};
 
 /// More runs in one stripe unit are merged with the bytes between them, which takes three round trips.
 const MAX_SEPARATE_RUN_COUNT: usize = 8;
+const MERGE_ROUND_TRIP_COUNT: u32 = 3;
 /// After this many concurrent changes of a merged range, each pass splits it further.
 const MAX_CONFLICT_COUNT: usize = 2;
 
@@ -304,6 +305,7 @@ impl OpenFile {
         let (mut runs, mut conflict_count, mut part_count) = (merge_ranges(runs), 0, 1);
         while !runs.is_empty() {
             let (mut view, mut overflows) = (self.get_view(), Vec::new());
+            let start_time = self.context.runtime.get_boot_time();
             // Each separate run of a late write-back would take three round trips too.
             let max_separate_run_count = if pages.is_late(self) { 1 } else { MAX_SEPARATE_RUN_COUNT };
             if runs.len() > max_separate_run_count || view.get_known_size() < get_span(&runs).end {
@@ -324,6 +326,12 @@ impl OpenFile {
             runs = WriteBack { file: self, view: &view, pages: &pages, overflows, max_separate_run_count }
                 .store_all(runs, part_count)
                 .await?;
+            // More parts would only lengthen the next pass, which then needs an even longer generation.
+            if !runs.is_empty() && view.get_generation() < self.get_generation() {
+                let duration = self.context.runtime.get_boot_time() - start_time;
+                self.record_stale_generation(view.get_generation(), duration / MERGE_ROUND_TRIP_COUNT);
+                continue;
+            }
             conflict_count += 1;
             if conflict_count >= MAX_CONFLICT_COUNT {
                 part_count = part_count.saturating_mul(MAX_SEPARATE_RUN_COUNT);
