@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::future::FusedFuture;
+use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use stripefs_layout::BootTime;
 use stripefs_page_lease::get_deadline;
 use stripefs_protocol::lease_channel::*;
 use stripefs_protocol::storage::ReadClock;
-use stripefs_protocol::timing::{PAGE_LEASE_DURATION, SILENCE_TIMEOUT};
+use stripefs_protocol::timing::{HEARTBEAT_DELAY_THRESHOLD, PAGE_LEASE_DURATION, SILENCE_TIMEOUT};
 use stripefs_rpc::{CallError, Lane};
 use tokio::sync::{Notify, Semaphore};
 
@@ -31,6 +31,12 @@ const OPEN_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), Duration::
 const LIST_INTERVAL: Duration = Duration::from_secs(10);
 /// A channel without holders ends after this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this many late replies in a row, a recall makes the client look for a faster coordinator.
+const MIN_LATE_REPLY_COUNT: usize = 3;
+/// The factor by which its round trip must be shorter. A move costs subscriptions, so busy servers must cause none.
+const MIN_SPEEDUP: u32 = 4;
+/// Between a client's comparisons of two coordinators.
+const COMPARISON_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(30));
 /// The most commands and objects in one request.
 const MAX_BATCH_WEIGHT: usize = 2048;
 /// The most subscriptions that one client has in flight for waiting calls, and again for all other holders.
@@ -127,6 +133,8 @@ enum ChannelEnd {
     /// The coordinator has answered that it does not know the channel.
     Expired,
     Failed,
+    /// The server at this address answers far sooner.
+    Slow(SocketAddr),
 }
 
 impl Channel {
@@ -223,7 +231,7 @@ impl Channel {
         let runtime = &context.runtime;
         let (mut replies, mut send_times) = (FuturesOrdered::new(), VecDeque::new());
         let (mut use_time, mut reply_time) = (runtime.get_boot_time(), BootTime::default());
-        let mut probe = None;
+        let (mut probe, mut comparison, mut late_count) = (None, pin!(Fuse::terminated()), 0);
         loop {
             let now = runtime.get_boot_time();
             if !self.state.lock().listeners.is_empty() {
@@ -267,12 +275,28 @@ impl Channel {
                 biased;
                 Some(reply) = replies.next() => reply,
                 () = self.command_queued.notified() => continue,
+                result = &mut comparison => match result {
+                    Some(address) => return ChannelEnd::Slow(address),
+                    None => continue,
+                },
                 _ = runtime.run_with_timeout(wait_start + PAGE_LEASE_DURATION - now, detect_failure) => return ChannelEnd::Failed,
             };
             probe = None;
             (_, reply_time) = (send_times.pop_front(), runtime.get_boot_time());
             match reply {
-                Ok(Some(reply)) => self.apply_reply(reply, ids, send_time, context),
+                Ok(Some(reply)) => {
+                    let is_late =
+                        reply_time - send_time >= HEARTBEAT_DELAY_THRESHOLD.saturating_add(reply.hold_time);
+                    late_count = if is_late { late_count + 1 } else { 0 };
+                    // A slow coordinator delays nobody while the files are idle.
+                    if late_count >= MIN_LATE_REPLY_COUNT
+                        && comparison.is_terminated()
+                        && reply.events.iter().any(|(_, event)| matches!(event, ChannelEvent::Recalls(_)))
+                    {
+                        comparison.set(context.find_faster_coordinator(self.address).fuse());
+                    }
+                    self.apply_reply(reply, ids, send_time, context)
+                }
                 Ok(None) if is_open => return ChannelEnd::Expired,
                 // A server of the previous release refuses the request.
                 Ok(None) | Err(CallError::Rpc(_) | CallError::Service(_)) => return ChannelEnd::Failed,
@@ -297,6 +321,8 @@ struct Selection {
     wait_end: BootTime,
     /// The consecutive attempts that have opened no channel.
     refusal_count: u32,
+    /// The start of the last comparison of two coordinators, and the number of those that have closely preceded it.
+    last_comparison: Option<(BootTime, u32)>,
 }
 
 /// Chooses this client's coordinator, and keeps a channel to it while holders need one.
@@ -367,6 +393,32 @@ impl Context {
         });
     }
 
+    async fn measure_round_trip(&self, address: SocketAddr) -> Option<Duration> {
+        let start_time = self.runtime.get_boot_time();
+        self.transport.call(address, Lane::Control, ReadClock).await.ok()?;
+        Some(self.runtime.get_boot_time() - start_time)
+    }
+
+    /// Compares the coordinator at `address` with a random other one, unless the last comparison was too recent.
+    async fn find_faster_coordinator(&self, address: SocketAddr) -> Option<SocketAddr> {
+        let candidate = {
+            let (mut selection, now) = (self.lease_channel.selection.lock(), self.runtime.get_boot_time());
+            let earlier_count = match selection.last_comparison {
+                Some((time, count)) if now - time < COMPARISON_BACKOFF.get_delay(count) => return None,
+                Some((time, count)) if now - time < 2 * COMPARISON_BACKOFF.max_delay => count + 1,
+                _ => 0,
+            };
+            selection.last_comparison = Some((now, earlier_count));
+            let others = selection.coordinators.iter().flatten().filter(|other| **other != address);
+            *others.min_by_key(|_| self.runtime.get_random())?
+        };
+        // The first call may open a connection.
+        self.measure_round_trip(candidate).await?;
+        let (current_time, candidate_time) =
+            tokio::join!(biased; self.measure_round_trip(address), self.measure_round_trip(candidate));
+        (current_time? >= HEARTBEAT_DELAY_THRESHOLD.max(MIN_SPEEDUP * candidate_time?)).then_some(candidate)
+    }
+
     /// Returns `None` if no channel opens in time.
     pub(crate) async fn get_lease_channel(self: &Arc<Self>) -> Option<Arc<Channel>> {
         let wait_end = {
@@ -426,6 +478,10 @@ impl Context {
                 selection.coordinators.as_mut().filter(|list| has_failed && list.front() == Some(&address))
             {
                 list.rotate_left(1);
+            }
+            if let (ChannelEnd::Slow(faster_address), Some(list)) = (&end, &mut selection.coordinators) {
+                tracing::info!(%address, %faster_address, "the coordinator of the page leases is slow; leaving it");
+                list.rotate_left(list.iter().position(|other| other == faster_address).unwrap_or(0));
             }
             let was_open = selection.channel.take().is_some();
             if was_open {
