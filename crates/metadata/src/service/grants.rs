@@ -136,6 +136,9 @@ impl Leader {
         let mode = if request.mask & WRITE != 0 { AccessMode::ReadWrite } else { AccessMode::Read };
         let (session, is_read) = (request.session, request.mask != WRITE);
         let layout_request = build_layout_request(session, request.file, mode);
+        if mode == AccessMode::Read {
+            self.seal_before_read_burst(request.file, session).await?;
+        }
         let is_leased = |holder| self.leases.table.lock().has_lease(holder, request.file);
         let attributes = if mode == AccessMode::Read && request.holder.is_some_and(is_leased) {
             // No leader has changed the file. A later leader's layout fences this one, and the client

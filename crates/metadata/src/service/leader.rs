@@ -30,6 +30,7 @@ use super::deadlines::Deadlines;
 use super::leases::{Conflicts, Leases};
 use super::point_reads::PointReads;
 use super::quotas::Quotas;
+use super::read_bursts::ReadBursts;
 use super::removed_files::RemovedFiles;
 use super::request_queue::RequestQueue;
 use super::shared_sizes::SharedSizes;
@@ -81,6 +82,7 @@ pub(super) struct Leader {
     pub trash: Trash,
     pub access_times: AccessTimes,
     pub truncate_gates: TruncateGates,
+    pub read_bursts: Mutex<ReadBursts>,
     point_reads: PointReads,
     proposal_credits: Arc<CreditPool>,
     bulk_credits: Arc<CreditPool>,
@@ -293,6 +295,7 @@ impl Leader {
             removable_imports: Mutex::default(),
             shared_sizes: SharedSizes::default(),
             truncate_gates: TruncateGates::default(),
+            read_bursts: Mutex::default(),
             point_reads: PointReads::default(),
             reports: Mutex::default(),
             jobs: Mutex::default(),
@@ -320,6 +323,11 @@ impl Leader {
     }
 
     /// Calls `function` with the session table locked, then reports the files that lost their last writer.
+    /// See [`LayoutLocks::confirm_open_files`].
+    pub async fn confirm_open_files(&self, files: Vec<FileId>) -> Vec<FileId> {
+        self.sessions.confirm_open_files(files).await
+    }
+
     pub fn with_sessions<T>(&self, function: impl FnOnce(&mut SessionTable) -> T) -> T {
         let mut table = self.sessions.table.lock();
         let result = function(&mut table);

@@ -29,6 +29,7 @@ mod policies;
 mod polls;
 mod quota_usage;
 mod quotas;
+mod read_bursts;
 mod relay;
 mod removed_files;
 mod request_queue;
