@@ -16,10 +16,6 @@
 | `ExtensionOfPreviousWorker` | The record of an extension is not persistent, and its caller applies it after the next worker's refresh. |
 | `OvertakenInflatedAppend` | The caller of an append at the inflated size sleeps for 100 ms, and then inflates the size again. |
 
-An independent tester (a model) has seen one more order on a mount. A new worker inflates the size only if its first update is queued. If that update runs and outlasts the inherited lease, in an outage or
-because the worker is replaced again, the kernel keeps the old size. With a reload every 1.6 s and 30 ms of delay, 11 processes got `SIGBUS` in three runs with 48 files.
-The likely fix is to treat the end of the inherited lease as a lost lease, which adds a case of the inflated size.
-
 **Fix.** None was built. A page read [raises an unknown size](reload_beside_fallocate_loses_store.md), so that the write-back includes a store to the last page.
 
 **Test.** In `kernel_inode::state::model`, `a_remote_write_within_a_running_extension_is_visible` is expected to fail, and `each_exception_is_reachable` shows the others.

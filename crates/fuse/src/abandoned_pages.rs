@@ -24,6 +24,8 @@ const MESSAGE_SIZE: u32 = 40;
 /// At most 13 divisions lead from a whole file to one page, well within `PAGE_LEASE_MARGIN`.
 const DIVISION_INTERVAL: Duration = Duration::from_millis(10);
 const PART_COUNT: u64 = 16;
+/// The files that share a thread until one of them blocks it. Starting a thread takes longer than an invalidation.
+const BATCH_FILE_COUNT: usize = 64;
 /// Bounds the threads for parts, so that the mount can still start processes.
 const MAX_THREAD_COUNT: usize = 1024;
 
@@ -52,22 +54,23 @@ fn divide_blocked_range(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
 /// Returns once all pages of `files` are dropped. It calls `on_division_end` once each remaining page has its thread.
 pub(crate) fn invalidate_around_blocked_pages(
     device: BorrowedFd,
-    files: impl IntoIterator<Item = FileId>,
+    files: &[FileId],
     on_division_end: impl FnOnce(),
 ) {
-    let mut queue = VecDeque::from_iter(files.into_iter().map(|file| (file, 0..MAX_FILE_SIZE)));
-    let max_thread_count = queue.len() + MAX_THREAD_COUNT;
+    let mut queue =
+        VecDeque::from_iter(files.chunks(BATCH_FILE_COUNT).map(|files| (files, 0..MAX_FILE_SIZE)));
+    let max_thread_count = files.len() + MAX_THREAD_COUNT;
     thread::scope(|scope| {
         // Each has its range until that is divided.
         let mut threads: Vec<(ScopedJoinHandle<()>, Option<_>)> = Vec::new();
         while !queue.is_empty() {
-            for (file, range) in
+            for (files, range) in
                 Vec::from_iter(queue.drain(..queue.len().min(max_thread_count - threads.len())))
             {
-                let part = (file, range.clone());
-                match thread::Builder::new()
-                    .spawn_scoped(scope, move || invalidate_range(device, file, range))
-                {
+                let part = (files, range.clone());
+                let invalidate_files =
+                    move || files.iter().for_each(|file| invalidate_range(device, *file, range.clone()));
+                match thread::Builder::new().spawn_scoped(scope, invalidate_files) {
                     Ok(thread) => threads.push((thread, Some(part))),
                     Err(_) => queue.push_back(part),
                 }
@@ -76,22 +79,26 @@ pub(crate) fn invalidate_around_blocked_pages(
             }
             thread::sleep(DIVISION_INTERVAL);
             threads.retain(|(thread, _)| !thread.is_finished());
-            for (file, range) in threads.iter_mut().filter_map(|(_, part)| part.take()) {
-                queue.extend(divide_blocked_range(range).map(|part| (file, part)));
+            for (files, range) in threads.iter_mut().filter_map(|(_, part)| part.take()) {
+                if files.len() > 1 {
+                    queue.extend(files.chunks(1).map(|file| (file, range.clone())));
+                } else {
+                    queue.extend(divide_blocked_range(range).map(|part| (files, part)));
+                }
             }
         }
         on_division_end();
     });
 }
 
+pub(crate) fn list_cached_files(memory: &Observer) -> io::Result<Vec<FileId>> {
+    let states = memory.read_values::<PageState>(PageState::MAX_ENCODED_LENGTH)?;
+    Ok(Vec::from_iter(BTreeSet::from_iter(states.iter().filter_map(PageState::find_cached_file))))
+}
+
 /// Returns once the pages of each file in `memory` are dropped.
 pub fn drop_abandoned_pages(memory: &Observer, device: BorrowedFd) -> io::Result<()> {
-    let states = memory.read_values::<PageState>(PageState::MAX_ENCODED_LENGTH)?;
-    invalidate_around_blocked_pages(
-        device,
-        BTreeSet::from_iter(states.iter().filter_map(PageState::find_cached_file)),
-        || {},
-    );
+    invalidate_around_blocked_pages(device, &list_cached_files(memory)?, || {});
     Ok(())
 }
 

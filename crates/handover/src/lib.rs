@@ -73,6 +73,10 @@ pub struct Header {
     pub worker_count: AtomicU64,
     /// For each request page, the ID of the latest request that has got a record instead.
     pub recorded_request_ids: [AtomicU64; request_pages::REQUEST_PAGE_COUNT],
+    /// An earlier worker's `lease_deadline`, while the kernel's size of a file still relies on it, and otherwise 0.
+    pub unrenewed_lease_deadline: AtomicU64,
+    /// The files for which the worker still holds its predecessor's page leases. The supervisor resets it.
+    pub inherited_lease_count: AtomicU64,
 }
 
 /// The memory file. Any number of processes may have it open.

@@ -7,7 +7,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
 use crate::blocks::read_payloads;
-use crate::{Header, Persistent, SharedMemory};
+use crate::{Header, Persistent, SharedMemory, Store};
 
 /// A read-only descriptor of a [`SharedMemory`].
 pub struct Observer(pub File);
@@ -15,6 +15,12 @@ pub struct Observer(pub File);
 impl SharedMemory {
     pub fn open_observer(&self) -> io::Result<Observer> {
         File::open(format!("/proc/self/fd/{}", self.file.as_raw_fd())).map(Observer)
+    }
+}
+
+impl Store {
+    pub fn open_observer(&self) -> io::Result<Observer> {
+        self.0.memory.open_observer()
     }
 }
 

@@ -91,11 +91,11 @@ impl Connection {
         self.notifier.inval_inode(INodeNo(file.0), offset, length)
     }
 
-    /// Like [`Self::invalidate_pages`] for a whole file, but no page delays the others.
-    pub(super) fn invalidate_around_blocked_pages(&self, file: FileId, on_division_end: impl FnOnce()) {
+    /// Like [`Self::invalidate_pages`] for whole files, but no page delays the others.
+    pub(super) fn invalidate_around_blocked_pages(&self, files: &[FileId], on_division_end: impl FnOnce()) {
         crate::abandoned_pages::invalidate_around_blocked_pages(
             self.fuse_device.as_fd(),
-            [file],
+            files,
             on_division_end,
         );
     }

@@ -18,6 +18,7 @@ use super::last_page::REFRESH_POLL_INTERVAL;
 use super::page_copies::get_last_serial_number;
 use super::pages::ListedRange;
 use super::state::{CacheState, PARK_TIMEOUT};
+use super::sweep_backlog::CountedSweep;
 use super::updates::FAILURE_INTERVAL;
 
 /// A sweep continues after pages that stay locked for this long.
@@ -191,8 +192,11 @@ impl KernelInode {
         }
         // A locked page may be waiting for the next lease, which waits for this call. The invalidation comes first
         // because of the zeros after the end of the file.
-        let inode = self.clone();
-        let invalidation = tokio::spawn(async move { inode.invalidate_unlocked_pages().await });
+        let (inode, sweep) = (self.clone(), CountedSweep::begin(&self.context));
+        let invalidation = tokio::spawn(async move {
+            inode.invalidate_unlocked_pages().await;
+            drop(sweep);
+        });
         let has_dropped_pages = tokio::time::timeout(LOST_LEASE_TIMEOUT, invalidation).await.is_ok();
         let start_time = Instant::now();
         let try_inflate = |state: &mut CacheState| {
@@ -255,7 +259,7 @@ impl KernelInode {
         let (connection, file) = (self.context.connection.clone(), self.file);
         let notifier = connection.clone();
         let invalidate_file = move || {
-            notifier.invalidate_around_blocked_pages(file, || is_divided.store(true, Ordering::SeqCst));
+            notifier.invalidate_around_blocked_pages(&[file], || is_divided.store(true, Ordering::SeqCst));
             Ok(())
         };
         async move { connection.run_blocking(invalidate_file).await }

@@ -28,6 +28,7 @@ mod persistent_state;
 mod secret_directory;
 mod size_checks;
 mod state;
+mod sweep_backlog;
 mod table;
 mod truncation;
 mod update_queue;
@@ -220,7 +221,7 @@ impl KernelInode {
 
     /// Replaces the size that an earlier worker has left. It must precede the first handle.
     pub(crate) fn reset_kernel_cache(self: &Arc<Self>) {
-        self.state.lock().is_update_queued = true;
+        self.queue_update();
         self.change_state(|state| state.forget_kernel_state(Instant::now()));
         self.has_had_locks.store(true, Ordering::SeqCst);
     }

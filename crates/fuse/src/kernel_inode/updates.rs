@@ -376,9 +376,10 @@ impl KernelInode {
         self.invalidate_unlocked_pages().await;
         let version = self.state.lock().get_version();
         self.wait_for_acknowledgement(version).await;
+        self.context.store.get_header().inherited_lease_count.fetch_sub(1, Ordering::SeqCst);
     }
 
-    async fn wait_for_acknowledgement(&self, version: Version) {
+    pub(super) async fn wait_for_acknowledgement(&self, version: Version) {
         let is_done = |state: &CacheState| state.can_acknowledge(version);
         // The kernel lacks the change until a repetition of the update succeeds, which none can without the file.
         while self

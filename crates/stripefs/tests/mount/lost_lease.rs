@@ -12,7 +12,7 @@ use stripefs_local::NodeKind;
 use crate::support::*;
 use crate::system_calls::*;
 use crate::threads::spawn_blocked_thread;
-use crate::workers::run_with_cluster;
+use crate::workers::{REPLACE, inject_fault, run_with_cluster};
 
 #[test]
 fn lost_lease_inflates_the_size_beside_calls_that_hold_the_inode_lock() {
@@ -49,6 +49,23 @@ fn lost_lease_inflates_the_size_beside_calls_that_hold_the_inode_lock() {
             assert!([100, size as u64].contains(&reported_size), "st_size is {reported_size}, not {size}");
             assert_eq!(read_with_sendfile(file, 0, 1000).len(), size);
         }
+    });
+}
+
+/// Another mount's extension returns after that lease. At the old size, an access to it would get `SIGBUS`.
+#[test]
+fn inherited_lease_ends_like_any_other_if_the_new_worker_reaches_no_server() {
+    run_with_cluster("defaults", |cluster| {
+        let [file, writer] = [0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
+        writer.write_all_at(&[1; 100], 0).unwrap();
+        let mapping = Mapping::new(&file, 100);
+        assert_eq!(mapping.load_byte(0), 1);
+        let pause = pause_storage_servers(cluster);
+        inject_fault(cluster, REPLACE);
+        wait_until("the size is inflated", || is_inflated(&file));
+        drop(pause);
+        wait_until("the size is true", || get_cached_size(&file) == 100);
+        assert_eq!(mapping.load_byte(99), 1);
     });
 }
 

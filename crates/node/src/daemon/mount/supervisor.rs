@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::io::Errno;
 use stripefs_fuse::{Mount, MountError, MountOptions, Predecessor};
 use stripefs_handover::SharedMemory;
-use stripefs_protocol::timing::{WORKER_HEARTBEAT_INTERVAL, WORKER_SILENCE_TIMEOUT};
+use stripefs_protocol::timing::{STALL_LIMIT, WORKER_HEARTBEAT_INTERVAL, WORKER_SILENCE_TIMEOUT};
 use stripefs_runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Interval, MissedTickBehavior, sleep, timeout};
@@ -222,6 +222,16 @@ impl Watchdog {
     }
 }
 
+/// Delays the planned replacement of a worker that has started at `start_time`, until it has released its predecessor's
+/// page leases or those have expired. Its successor would start that work, and each wait for those leases, from the beginning.
+async fn wait_for_inherited_leases(memory: &SharedMemory, start_time: Instant) {
+    while memory.get_header().inherited_lease_count.load(Ordering::SeqCst) > 0
+        && start_time.elapsed() < STALL_LIMIT
+    {
+        sleep(WORKER_HEARTBEAT_INTERVAL / 10).await;
+    }
+}
+
 struct Supervisor {
     mount: Mount,
     description: MountDescription,
@@ -256,7 +266,7 @@ impl Supervisor {
 
     /// Returns when the worker has ended, or when SIGHUP has led to a successor that can take over now.
     async fn wait_for_end_or_successor(&mut self) -> (Option<WorkerEnd>, Option<WorkerProcess>) {
-        let Self { memory, description, installed_path, worker, watchdog, hangups, .. } = self;
+        let Self { memory, description, installed_path, worker, watchdog, hangups, start_time, .. } = self;
         let mut preparation = None;
         let mut successor = None;
         loop {
@@ -277,6 +287,7 @@ impl Supervisor {
                 _ = hangups.recv(), if preparation.is_none() && successor.is_none() => {
                     tracing::info!(path = ?installed_path, "replacing the worker");
                     preparation = Some(Box::pin(async {
+                        wait_for_inherited_leases(memory, *start_time).await;
                         anyhow::Ok(prepare_worker(&Executable::open(installed_path)?, description, memory, true).await?)
                     }));
                 }
@@ -348,6 +359,7 @@ impl Supervisor {
     async fn start_worker(&mut self, predecessor: Predecessor) -> Result<(), WorkerEnd> {
         let (features, device_number) = (self.mount.get_features(), self.mount.get_device_number());
         let [sender, receiver] = self.mount.get_directory_sockets();
+        self.memory.get_header().inherited_lease_count.store(0, Ordering::SeqCst);
         self.worker.send_message(
             &SupervisorMessage::Start { features, predecessor, device_number },
             &[self.device.as_fd(), self.mount.get_notification_device(), sender, receiver],
