@@ -116,6 +116,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An exhaustive model of the kernel's size](kernel-size-model.md)
 - [Page leases](page-leases.md)
 - [Idle page leases](idle-leases.md)
+- [Writable pages beside a running overwrite](running-overwrites.md)
 - [Page reads that wait for the size](parked-reads.md)
 - [A stopped coordinator](stopped-coordinator.md)
 - [Many mounts open one file](many-mounts.md)

@@ -12,4 +12,4 @@
 
 **Cost.** A read compares its data with the copies in its range, which exist only for pages that were read beside an `O_RDWR` descriptor. It was not measured.
 
-**What remains.** A program can also learn of a running write from a read on another mount, or from a copy by `copy_file_range`. Only a fill that waits between the two recalls would cover those.
+**What remains.** A program can also learn of a running write from a read on another mount, or from a copy by `copy_file_range`. [A fill now waits](store_after_indirect_read_is_lost.md) for running writes. This comparison still covers write-backs and appends.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stripefs_layout::FileId;
+use stripefs_layout::{FileId, MAX_FILE_SIZE};
 use stripefs_page_lease::PageCache;
 use stripefs_protocol::metadata::DelayCause;
 use stripefs_protocol::page_lease::PageLeaseLevel;
@@ -61,6 +61,15 @@ impl PageLease {
         holder.inspect(|holder| holder.prioritize_renewal());
     }
 
+    /// Returns once a recall may be waiting for a parked read. Writes wait for recalls, so that read must not wait for them.
+    pub async fn wait_for_blocked_recall(&self) {
+        let holder = self.holder.lock().clone();
+        match holder {
+            Some(holder) => holder.wait_for_blocked_recall().await,
+            None => std::future::pending().await,
+        }
+    }
+
     /// Ends the lease until the next [`Self::acquire`] or [`Self::read_pages`]. No change waits for it meanwhile.
     pub fn release(&self) {
         let Some(holder) = self.holder.lock().take() else { return };
@@ -78,16 +87,27 @@ impl PageLease {
     }
 
     /// Like [`File::read_at`] on a handle of the leased file, but a later change of the result is recalled.
-    pub async fn read_pages(
+    ///
+    /// A read of writable pages first waits for other clients' running overwrites, and those for their recalls. So an
+    /// invalidation must omit the read's pages while a result of `park_read` exists. The data is fetched afterwards.
+    pub async fn read_pages<G>(
         &self,
         file: &File,
         level: PageLeaseLevel,
         offset: u64,
         length: usize,
+        mut park_read: impl FnMut() -> G,
     ) -> Result<Bytes> {
         let level = level.max(PageLeaseLevel::Pages);
         let mut period = self.acquire_level(level).await?;
         loop {
+            let holder = self.holder.lock().clone();
+            if level == PageLeaseLevel::WritablePages
+                && let Some(holder) = holder.filter(|holder| !holder.excludes_other_writers())
+            {
+                let range = offset..offset.saturating_add(length as u64).min(MAX_FILE_SIZE);
+                Box::pin(self.get_open_file()?.wait_for_overwrites(&holder, range, &mut park_read)).await?;
+            }
             let data = file.read_at(offset, length).await?;
             // The invalidation after a loss does not wait for pending reads.
             if std::mem::replace(&mut period, self.acquire_level(level).await?) == period {

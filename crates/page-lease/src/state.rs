@@ -156,6 +156,13 @@ impl LeaseState {
         }
     }
 
+    /// Recalls `range`, and acknowledges no further round before that has finished.
+    pub fn extend_running_recalls(&mut self, range: Range<u64>) {
+        self.issue_recall(PageRecall { ranges: vec![range], ..PageRecall::default() });
+        let rounds = self.enrollment.iter_mut().flat_map(|enrollment| &mut enrollment.pending_rounds);
+        rounds.for_each(|(_, number)| *number = self.last_recall_number);
+    }
+
     pub fn finish_recall(&mut self, number: u64) {
         self.pending_recalls.remove(&number);
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use stripefs_layout::{BootTime, ClientId, Epoch, Generation, Sequence, merge_ranges};
 
 use crate::Capability;
-use crate::history::{Data, ObjectAttributes};
+use crate::history::{Data, ObjectAttributes, WriteId};
 use crate::peer::PeerMessage;
 use crate::storage::{ObjectAccess, Operation};
 
@@ -195,6 +195,24 @@ pub struct ListOverwrites {
     pub access: ObjectAccess,
     pub client: ClientId,
     pub range: Range<u64>,
+}
+
+/// Precedes the fill of a writable page. Returns whether a write or punch of another client than `client` overlaps
+/// `range`, and can commit without a further recall. It is confirmed by the write set like a read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckOverwrites {
+    pub access: ObjectAccess,
+    pub client: ClientId,
+    pub range: Range<u64>,
+    /// Later overwrites of `range` wait briefly for a request without it, so that the earlier ones end.
+    pub reserves_range: bool,
+}
+
+/// Tells the primary that has answered `id` with `WritablePagesHeld` that no further attempt follows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WithdrawOverwrite {
+    pub access: ObjectAccess,
+    pub id: WriteId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -26,8 +26,9 @@ use crate::inventory::FileLabel;
 use crate::lease_channel::{ChannelReply, PollChannel, RenewWatches, ReplicaReports};
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
 use crate::page_lease::{
-    CoordinatorId, HolderDigest, ListOverwrites, Overwrite, PageOrdering, PollRecalls, PublishChange,
-    Recalls, ReleasePageLease, SizeBound, Subscribe, Subscribed, Subscription, Unsubscribe,
+    CheckOverwrites, CoordinatorId, HolderDigest, ListOverwrites, Overwrite, PageOrdering, PollRecalls,
+    PublishChange, Recalls, ReleasePageLease, SizeBound, Subscribe, Subscribed, Subscription, Unsubscribe,
+    WithdrawOverwrite,
 };
 use crate::recode::{RecodeObject, RecodeSelection, RecodeStatus, SelectionStatus};
 use crate::verification::{
@@ -101,6 +102,9 @@ define_requests! {
         RenewWatches => Option<ReplicaReports>,
         // From the controller.
         RecodeSelection => SelectionStatus,
+        // From clients.
+        CheckOverwrites => bool,
+        WithdrawOverwrite => (),
     }
 }
 

@@ -23,8 +23,11 @@ impl Transport for ChannelRefusingTransport {
     ) -> BoxFuture<'static, Result<Frame, RpcError>> {
         if lane == Lane::Control
             && !self.metadata_addresses.contains(&address)
-            && let Ok(StorageRequest::PollChannel(_) | StorageRequest::RenewWatches(_)) =
-                request.clone().decode()
+            && let Ok(
+                StorageRequest::PollChannel(_)
+                | StorageRequest::RenewWatches(_)
+                | StorageRequest::CheckOverwrites(_),
+            ) = request.clone().decode()
         {
             let reply: Result<(), _> = Err(StorageError::InvalidRequest("unknown request".into()));
             return Box::pin(std::future::ready(Ok(Frame::encode(&reply))));

@@ -2,13 +2,16 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stripefs_engine::ReplicaInfo;
 use stripefs_layout::{ClientId, Epoch, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ReplicaId, ShardId};
 use stripefs_protocol::Frame;
 use stripefs_protocol::coding::ListReferences;
-use stripefs_protocol::history::Data;
-use stripefs_protocol::page_lease::{Footprint, ListOverwrites, Subscribe, Subscribed, Unsubscribe};
+use stripefs_protocol::history::{Data, WriteId};
+use stripefs_protocol::page_lease::{
+    CheckOverwrites, Footprint, ListOverwrites, Subscribe, Subscribed, Unsubscribe, WithdrawOverwrite,
+};
 use stripefs_protocol::storage::{
     Configure, ExtendDeadline, MapObject, MapResponse, Mutate, MutateResponse, ObjectAccess, ObjectStatus,
     Operation, StatObject, StatResponse, StorageError,
@@ -27,6 +30,8 @@ use crate::target::Target;
 use crate::uncommitted::UncommittedState;
 
 const MAX_MAPPED_RANGE_COUNT: usize = 1024;
+/// How often a delayed overwrite checks whether its range is still reserved.
+const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What a request still needs once the state machine has answered it.
 pub(crate) enum Continuation {
@@ -35,6 +40,8 @@ pub(crate) enum Continuation {
     Subscribe(Box<Subscribe>),
     Unsubscribe(Box<Unsubscribe>),
     ListOverwrites(Box<ListOverwrites>),
+    CheckOverwrites(Box<CheckOverwrites>),
+    WithdrawOverwrite(WriteId),
     Read(Arc<ClientRead>),
     Map(Box<MapObject>),
     /// From this offset, with a fragment on this shard.
@@ -48,8 +55,10 @@ pub(crate) enum Continuation {
 pub(crate) struct ClientChange {
     pub client: ClientId,
     pub footprint: Footprint,
-    /// It is a write or a punch.
-    pub is_overwrite: bool,
+    /// The client's write number.
+    pub number: u64,
+    /// `Some` for a write or a punch.
+    pub overwritten_range: Option<Range<u64>>,
     /// It overwrites data, and its client has not recalled other clients' dirty pages.
     pub needs_write_back: bool,
     /// It overwrites data, although a holder of dirty pages has not acknowledged their recall.
@@ -215,6 +224,18 @@ impl Target {
                 if let Continuation::Unsubscribe(call) = &token.continuation {
                     driver.subscriptions.remove_holder(call);
                 }
+                if let Continuation::WithdrawOverwrite(id) = token.continuation {
+                    driver.subscriptions.running_overwrites.end_overwrite((id.client, id.number), false);
+                    return token.responder.respond::<WithdrawOverwrite>(Ok(()));
+                }
+                if let Continuation::Mutate(Some(change)) = &token.continuation
+                    && driver.subscriptions.must_delay_change(change, driver.conditions.now)
+                {
+                    return driver.target.node.runtime.spawn(async move {
+                        target.node.runtime.sleep(RESERVATION_POLL_INTERVAL).await;
+                        target.pass_to_replica(access, kind, token, true);
+                    });
+                }
                 if let (Continuation::Mutate(Some(change)), RequestKind::Mutate(mutation)) =
                     (&token.continuation, &kind)
                     && let Err(error) = driver.subscriptions.admit_change(change, driver.conditions.now)
@@ -243,13 +264,22 @@ impl Token {
     pub fn finish_request(self, driver: &mut Driver, result: Result<Reply, StorageError>) {
         let Self { responder, continuation } = self;
         let (target, replica, now) = (&driver.target, driver.id, driver.conditions.now);
+        if let Continuation::Mutate(Some(change)) = &continuation {
+            let is_repeated = matches!(result, Err(StorageError::StaleGeneration { .. }));
+            driver
+                .subscriptions
+                .running_overwrites
+                .end_overwrite((change.client, change.number), is_repeated);
+        }
         let (continuation, mut reply) = match (continuation, result) {
             (Continuation::Mutate(change), Ok(Reply::Mutated { offset })) => {
-                if let Some(ClientChange { client, footprint, is_overwrite, fences_write_backs, .. }) = change
+                if let Some(ClientChange {
+                    client, footprint, overwritten_range, fences_write_backs, ..
+                }) = change
                 {
                     let (range, _) = footprint.get_effect(offset);
                     driver.subscriptions.record_change(client, range.clone(), now);
-                    if is_overwrite {
+                    if overwritten_range.is_some() {
                         driver.subscriptions.overwrites.record_overwrite(
                             client,
                             range,
@@ -279,6 +309,10 @@ impl Token {
             (Continuation::ListOverwrites(call), Ok(_)) => {
                 let overwrites = driver.subscriptions.overwrites.list_overwrites(&call, now);
                 return responder.respond::<ListOverwrites>(Ok(overwrites));
+            }
+            (Continuation::CheckOverwrites(call), Ok(_)) => {
+                let is_overwritten = driver.subscriptions.running_overwrites.check_overwrites(&call, now);
+                return responder.respond::<CheckOverwrites>(Ok(is_overwritten));
             }
             (continuation, Ok(reply)) => (continuation, reply),
             (_, Err(error)) => return respond_with_error(responder, error),

@@ -320,7 +320,8 @@ impl Service for StorageServer {
                 let continuation = Continuation::Mutate(Some(ClientChange {
                     client: id.client,
                     footprint: Footprint::new(&operation),
-                    is_overwrite: operation.get_overwritten_range().is_some(),
+                    number: id.number,
+                    overwritten_range: operation.get_overwritten_range(),
                     needs_write_back: !page_ordering.has_recalled_pages
                         && operation.get_overwritten_range().is_some(),
                     fences_write_backs: page_ordering.has_unacknowledged_recall,
@@ -369,6 +370,20 @@ impl Service for StorageServer {
                 let kind = check_range(&call.range, MAX_FILE_SIZE).map(|()| RequestKind::ReadAttributes);
                 let (access, continuation) = (call.access, Continuation::ListOverwrites(Box::new(call)));
                 self.submit_client_request(access, kind, continuation, responder);
+            }
+            StorageRequest::CheckOverwrites(call) => {
+                let kind = check_range(&call.range, MAX_STRIPE_SIZE).map(|()| RequestKind::ReadAttributes);
+                let (access, continuation) = (call.access, Continuation::CheckOverwrites(Box::new(call)));
+                self.submit_client_request(access, kind, continuation, responder);
+            }
+            StorageRequest::WithdrawOverwrite(call) => {
+                let continuation = Continuation::WithdrawOverwrite(call.id);
+                self.submit_client_request(
+                    call.access,
+                    Ok(RequestKind::ReadAttributes),
+                    continuation,
+                    responder,
+                );
             }
             StorageRequest::ExtendDeadline(call)
                 if is_signed(&call.access.capability)

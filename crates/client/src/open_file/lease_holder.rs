@@ -4,6 +4,7 @@ mod enrollment_channel;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,6 +49,8 @@ const SHARED_DEADLINE_RESERVE: Duration = Duration::from_millis(900);
 const SHARED_DEADLINE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A subscription that takes longer waits for an unreachable server, and must not delay other files.
 const SUBSCRIPTION_PERMIT_TIMEOUT: Duration = SILENCE_TIMEOUT;
+/// A recall that takes longer may be waiting for a call in the kernel, which waits for the page of a parked read.
+const BLOCKED_RECALL_TIMEOUT: Duration = Duration::from_millis(100);
 
 impl Context {
     fn is_leader_overdue(&self) -> bool {
@@ -358,6 +361,28 @@ impl LeaseHolder {
         if may_be_queued && !std::mem::replace(&mut shared.is_awaited, true) {
             self.file.lease_changed.notify_waiters();
         }
+    }
+
+    /// Returns whether the leader protects the lease, and so recalls it before another client writes.
+    pub(crate) fn excludes_other_writers(self: &Arc<Self>) -> bool {
+        self.access_state(|shared, _| shared.has_leader_lease())
+    }
+
+    /// Returns once a recall has been unfinished for [`BLOCKED_RECALL_TIMEOUT`].
+    pub(crate) async fn wait_for_blocked_recall(self: &Arc<Self>) {
+        loop {
+            self.wait_until(|shared| shared.lease.has_pending_recalls()).await;
+            let number = self.shared.lock().lease.last_recall_number;
+            let end = self.wait_until(|shared| shared.lease.has_finished_recalls(number));
+            if self.file.context.runtime.run_with_timeout(BLOCKED_RECALL_TIMEOUT, end).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Follows a read of `range` that those recalls have omitted, and that no longer waits for their overwrites.
+    pub(super) fn extend_running_recalls(self: &Arc<Self>, range: Range<u64>) {
+        self.update_state(|shared, _| shared.lease.extend_running_recalls(range));
     }
 
     /// Returns the file's size, if the leader's lease proves that it has not changed since the grant.

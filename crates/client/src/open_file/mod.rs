@@ -27,6 +27,7 @@ mod replay;
 mod report_pacing;
 mod restore;
 mod restripe;
+mod running_overwrites;
 mod seek;
 mod shared_file;
 mod size;

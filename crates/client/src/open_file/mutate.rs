@@ -17,6 +17,7 @@ use super::coded_write::CodedWrite;
 use super::deadline::DeadlineExtension;
 use super::exactly_once::{CapabilityChoice, Decision, ExactlyOnce};
 use super::publish::ReachedSize;
+use super::running_overwrites::Announcement;
 use super::{LockEpoch, OpenFile};
 use crate::numbers::InFlightNumber;
 use crate::pending_changes::{Attempts, ChangeScope};
@@ -137,7 +138,7 @@ impl OpenFile {
         }
         let overwritten_range = mutation.operation.get_overwritten_range();
         let mut unrecalled_range = overwritten_range.clone();
-        let mut page_ordering = PageOrdering::default();
+        let (mut page_ordering, mut announcement) = (PageOrdering::default(), Announcement::new(context));
         let loss_count = mutation.operation.is_uncompared_write_back().then(|| self.get_page_loss_count());
         let (mut codeword_credit, mut unused_credit, mut has_timed_out) = (None, None, false);
         let (mut was_sent, mut transfer_count, mut coded_generation) = (false, 0, None);
@@ -300,6 +301,8 @@ impl OpenFile {
             let attempt = exactly_once.begin_attempt(capability, pinned_capability.is_some(), || {
                 target.get_recent_sequence(context.runtime.get_boot_time())
             });
+            // Another primary has let holders fill the recalled pages again.
+            page_ordering.has_recalled_pages = announcement.is_known_to(target);
             let call = Mutate {
                 access: target.create_access(capability),
                 id,
@@ -331,6 +334,7 @@ impl OpenFile {
             credit.filter(|_| result.is_ok()).into_iter().for_each(SendCredit::complete_request);
             let error = match result {
                 Ok(response) => {
+                    announcement.record_commit();
                     if is_out_of_space {
                         self.is_out_of_space.store(false, Relaxed);
                     }
@@ -368,11 +372,11 @@ impl OpenFile {
                 (_, CallError::Service(StorageError::WritablePagesHeld(holders)))
                     if !page_ordering.has_recalled_pages =>
                 {
+                    announcement.record_refusal(target, capability, id);
                     page_ordering.has_unacknowledged_recall |= !Box::pin(
                         self.recall_dirty_pages(overwritten_range.clone().unwrap_or_default(), &holders),
                     )
                     .await;
-                    page_ordering.has_recalled_pages = true;
                     retry.reset(context.runtime.get_boot_time());
                 }
                 (_, CallError::Service(StorageError::DeadlineExpired(clock))) => {

@@ -19,6 +19,7 @@ mod growth;
 mod invalidation;
 mod last_page;
 mod mapped_buffers;
+mod own_overwrites;
 mod page_copies;
 mod page_readers;
 mod page_recovery;

@@ -231,6 +231,11 @@ impl PageCopies {
         pages
     }
 
+    /// Returns whether the kernel may have a page with a copy that starts in `range`.
+    pub(super) fn may_have_page(&self, range: Range<u64>) -> bool {
+        self.entries.range(range).any(|(_, entry)| !entry.is_dropped)
+    }
+
     /// Follows an invalidation of `range` that has begun at `serial_number`.
     pub(super) fn record_dropped_pages(&mut self, range: Range<u64>, serial_number: u64) {
         for (_, entry) in self.entries.range_mut(range) {

@@ -30,10 +30,14 @@ pub(super) struct Pages {
     pub(super) is_evicting: bool,
     /// The reads and write-backs that await their reply, and so block an invalidation of their pages.
     pub(super) locked_ranges: Vec<Range<u64>>,
-    /// The reads that wait for the size. They fetch their data afterwards, so an invalidation omits their pages.
+    /// The reads that wait for the size or for an overwrite. They fetch their data afterwards, so an invalidation omits their pages.
     pub(super) parked_ranges: Vec<Range<u64>>,
     /// The reads that are parked or have been, until their reply.
     pub(super) delayed_ranges: Vec<Range<u64>>,
+    /// This mount's running writes.
+    pub(super) overwritten_ranges: Vec<Range<u64>>,
+    /// The reads that wait for those. Later writes wait for them, so that they do not starve.
+    pub(super) reserved_ranges: Vec<Range<u64>>,
     /// The unfinished parts of [`KernelInode::invalidate_unlocked_pages`].
     pub(super) swept_ranges: Vec<Range<u64>>,
     /// The kernel's size, while a step raises it.
@@ -64,6 +68,8 @@ impl Pages {
             locked_ranges: Vec::new(),
             parked_ranges: Vec::new(),
             delayed_ranges: Vec::new(),
+            overwritten_ranges: Vec::new(),
+            reserved_ranges: Vec::new(),
             swept_ranges: Vec::new(),
             growth_offset: None,
             raised_ranges: Vec::new(),
@@ -118,7 +124,7 @@ impl Pages {
 }
 
 /// Keeps a range in one of the lists of [`Pages`].
-pub(super) struct ListedRange<'a> {
+pub(crate) struct ListedRange<'a> {
     inode: &'a KernelInode,
     get_list: fn(&mut Pages) -> &mut Vec<Range<u64>>,
     range: Range<u64>,
@@ -250,16 +256,35 @@ impl KernelInode {
         let lease = self.lease.get().ok_or(fuser::Errno::EBADF)?;
         self.wait_for_deferred_pages(range.clone()).await;
         let (mut last_excess, mut release, mut has_waited) = (None, Release::CurrentSize, false);
-        let (mut delayed_read, mut park_time) = (None, None);
+        let (mut delayed_read, mut park_time, mut awaits_own_overwrites) = (None, None, true);
+        let mut delay_read = || {
+            delayed_read
+                .get_or_insert_with(|| self.list_range(|pages| &mut pages.delayed_ranges, range.clone()));
+        };
         loop {
             self.wait_for_growth(&range).await;
+            if awaits_own_overwrites && self.pages.lock().is_overwriting(&range) {
+                delay_read();
+                awaits_own_overwrites = Box::pin(self.wait_for_own_overwrites(lease, &range)).await;
+                continue;
+            }
             let level = self.pages.lock().get_lease_level();
             let loss_count = file.get_page_loss_count();
             let (max_size, extension_end) = {
                 let state = self.state.lock();
                 (state.get_max_size(), state.get_overtaken_extension_end())
             };
-            let data = lease.read_pages(file, level, offset, length).await.map_err(to_errno)?;
+            let mut was_parked = false;
+            let park_read = || {
+                was_parked = true;
+                delay_read();
+                self.park_range(range.clone())
+            };
+            let data = lease.read_pages(file, level, offset, length, park_read).await.map_err(to_errno)?;
+            // A write that has begun meanwhile may have omitted these pages.
+            if was_parked && awaits_own_overwrites && self.pages.lock().is_overwriting(&range) {
+                continue;
+            }
             let end = offset + data.len() as u64;
             // The lease can end during these waits, so the data is fetched again.
             if self.pages.lock().is_raising_into(end) {
@@ -268,8 +293,7 @@ impl KernelInode {
             }
             if !has_waited && self.would_zero_data(offset, &data) {
                 has_waited = true;
-                delayed_read
-                    .get_or_insert_with(|| self.list_range(|pages| &mut pages.delayed_ranges, range.clone()));
+                delay_read();
                 self.wait_for_punch(range.clone()).await;
                 continue;
             }
@@ -306,8 +330,7 @@ impl KernelInode {
                 }
                 return Ok((data, loss_count));
             }
-            delayed_read
-                .get_or_insert_with(|| self.list_range(|pages| &mut pages.delayed_ranges, range.clone()));
+            delay_read();
             release = self
                 .park_read(range.clone(), data.len(), *park_time.get_or_insert_with(Instant::now))
                 .await?;

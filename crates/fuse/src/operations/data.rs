@@ -148,7 +148,9 @@ impl FileSystem {
             write.record_positional_write();
         }
         self.wait_for_write_limits(caller, &open_file, length).await;
+        let range = start..start.saturating_add(length);
         let write_data = async {
+            let _overwritten_range = inode.begin_overwrite(range.clone()).await;
             if start != offset || placement == Placement::AtOffset {
                 file.write_at(start, data).await.map_err(to_errno)?;
             } else if !Box::pin(try_ambiguous_write(file, offset, &data)).await? {
@@ -157,7 +159,7 @@ impl FileSystem {
             }
             Ok::<_, Errno>(())
         };
-        inode.run_change(ChangeExtent::Range(start..start.saturating_add(length)), pin!(write_data)).await?;
+        inode.run_change(ChangeExtent::Range(range.clone()), pin!(write_data)).await?;
         write.complete_write(start..start + length).await;
         location.complete_transfer(&open_file, length).await?;
         finish_write().await

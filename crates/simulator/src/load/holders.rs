@@ -234,8 +234,9 @@ impl Holders {
 
     async fn fill_cache(&self, HeldFile { file, lease, handle, cache }: &HeldFile) -> Result<(), Violation> {
         let recall_count = cache.0.lock().recall_count;
-        let first_cell =
-            self.check_read(file, lease.read_pages(handle, PageLeaseLevel::Pages, 0, CELL_SIZE)).await?;
+        let first_cell = self
+            .check_read(file, lease.read_pages(handle, PageLeaseLevel::Pages, 0, CELL_SIZE, || ()))
+            .await?;
         let (size, expected) =
             file.cell_count.observe_call(self.run_call("a size query", lease.get_size())).await;
         let size = size?;

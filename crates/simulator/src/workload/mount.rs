@@ -57,6 +57,15 @@ struct Inode {
     size_update: tokio::sync::Mutex<()>,
 }
 
+/// Lets recalls omit the page that a fault is filling.
+struct ParkedRead<'a>(&'a Inode, Option<usize>);
+
+impl Drop for ParkedRead<'_> {
+    fn drop(&mut self) {
+        self.0.content.lock().locked_page = self.1;
+    }
+}
+
 struct Listener(Weak<Inode>);
 
 impl PageCache for Listener {
@@ -118,7 +127,9 @@ impl Inode {
     async fn fill_page(&self, handle: &File, level: PageLeaseLevel, page: usize) -> Result<(), Error> {
         self.content.lock().locked_page = Some(page);
         let offset = convert_to_bytes(get_cells(page).start);
-        let result = self.get_lease().read_pages(handle, level, offset, CELLS_PER_PAGE * CELL_SIZE).await;
+        let park_read = || ParkedRead(self, self.content.lock().locked_page.take());
+        let result =
+            self.get_lease().read_pages(handle, level, offset, CELLS_PER_PAGE * CELL_SIZE, park_read).await;
         self.send_heartbeat();
         let mut content = self.content.lock();
         content.locked_page = None;

@@ -5,6 +5,7 @@ mod coordinator;
 mod file_watches;
 mod overwrite_log;
 mod replica_watches;
+mod running_overwrites;
 mod subscriptions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use file_watches::FileWatches;
 use overwrite_log::OverwriteLog;
 use parking_lot::Mutex;
 pub(crate) use replica_watches::IncomingLinks;
+use running_overwrites::RunningOverwrites;
 use stripefs_layout::{BootTime, FileId, MAX_FILE_SIZE};
 use stripefs_protocol::lease_channel::*;
 use stripefs_protocol::page_lease::*;

@@ -15,8 +15,8 @@ use stripefs_protocol::storage::StorageError;
 use stripefs_protocol::timing::{PAGE_LEASE_DURATION, WRITE_ATTEMPT_LIFETIME};
 use stripefs_replication::{Record, ReplicaState};
 
-use super::OverwriteLog;
 use super::replica_watches::Watch;
+use super::{OverwriteLog, RunningOverwrites};
 use crate::client_requests::ClientChange;
 use crate::{PageLeaseDefect, StorageOptions};
 
@@ -77,6 +77,7 @@ pub(crate) struct Subscriptions {
     /// Until then, a write-back can have stores that are older than a committed overwrite.
     write_back_fence_end: BootTime,
     pub overwrites: OverwriteLog,
+    pub running_overwrites: RunningOverwrites,
 }
 
 impl Subscriptions {
@@ -98,6 +99,7 @@ impl Subscriptions {
             log,
             write_back_fence_end: BootTime::default(),
             overwrites: OverwriteLog::default(),
+            running_overwrites: RunningOverwrites::default(),
         }
     }
 
@@ -143,10 +145,19 @@ impl Subscriptions {
             .collect()
     }
 
+    /// Returns whether [`Self::admit_change`] must wait for the fill of another client's writable page.
+    pub fn must_delay_change(&self, change: &ClientChange, now: BootTime) -> bool {
+        let is_reserved = |range| self.running_overwrites.is_reserved(change.client, range, now);
+        change.needs_write_back && change.overwritten_range.as_ref().is_some_and(is_reserved)
+    }
+
     /// Refuses a mutation that would reverse the order of a store through a mapping and a later overwrite.
     pub fn admit_change(&mut self, change: &ClientChange, now: BootTime) -> Result<(), StorageError> {
-        if change.needs_write_back {
-            let holders = self.list_writable(change.client, now);
+        if let Some(range) = change.overwritten_range.clone() {
+            let holders =
+                if change.needs_write_back { self.list_writable(change.client, now) } else { Vec::new() };
+            let id = (change.client, change.number);
+            self.running_overwrites.begin_overwrite(id, range, !holders.is_empty(), now);
             if !holders.is_empty() {
                 return Err(StorageError::WritablePagesHeld(holders));
             }

@@ -402,26 +402,45 @@ fn write_completes_while_an_mmap_of_its_process_waits_for_it() {
     });
 }
 
-/// The loads fill the page again between the recall before the write's commit and the one after it.
-#[test]
-fn store_of_the_old_value_after_a_read_of_a_running_write_is_kept() {
-    let directory = SharedDirectory::create();
-    let [local, remote] = directory.open_on_both_mounts("file");
-    remote.write_all_at(&[1; 2], 0).unwrap();
-    let mapping = Mapping::new(&local, PAGE_SIZE);
+/// `writer` sets a flag, and a store on the mount of `local` clears it once `reader` has seen it. Loads fill the page again
+/// after each recall.
+fn check_store_after_read(local: &File, writer: &File, reader: &File) {
+    writer.write_all_at(&[1; 2], 0).unwrap();
+    let mapping = Mapping::new(local, PAGE_SIZE);
     let pass_flag = || {
         for round in 0..300 {
             thread::scope(|scope| {
-                let writer = scope.spawn(|| remote.write_all_at(&[2], 0).unwrap());
+                let write = scope.spawn(|| writer.write_all_at(&[2], 0).unwrap());
                 let mut flag = [1];
-                while flag != [2] && !writer.is_finished() {
-                    local.read_exact_at(&mut flag, 0).unwrap();
+                while flag != [2] && !write.is_finished() {
+                    reader.read_exact_at(&mut flag, 0).unwrap();
                 }
                 mapping.store_byte(0, 1);
                 mapping.sync_pages();
             });
-            assert_eq!(read_content(&remote), [1; 2], "round {round}");
+            assert_eq!(read_content(writer), [1; 2], "round {round}");
         }
     };
     run_beside(|| assert_eq!(mapping.load_byte(1), 1), pass_flag);
+}
+
+#[test]
+fn store_of_the_old_value_after_a_read_of_a_running_write_is_kept() {
+    let directory = SharedDirectory::create();
+    let [local, remote] = directory.open_on_both_mounts("file");
+    check_store_after_read(&local, &remote, &local);
+}
+
+#[test]
+fn store_of_the_old_value_is_kept_after_a_read_on_another_mount() {
+    let directory = SharedDirectory::create();
+    let [local, remote] = directory.open_on_both_mounts("file");
+    check_store_after_read(&local, &remote, &remote);
+}
+
+#[test]
+fn store_of_the_old_value_is_kept_after_another_mount_has_read_a_local_write() {
+    let directory = SharedDirectory::create();
+    let [local, remote] = directory.open_on_both_mounts("file");
+    check_store_after_read(&local, &local, &remote);
 }

@@ -1,6 +1,7 @@
 //! No mount caches a page or a size that a returned change has replaced, and few messages achieve that.
 
 mod idle_leases;
+mod running_overwrites;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use parking_lot::Mutex;
 use stripefs_client::*;
 use stripefs_protocol::metadata::{LayoutRequest, MetadataRequest, SessionRequest};
 use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
-use stripefs_protocol::timing::{PAGE_LEASE_DURATION, PAGE_LEASE_MARGIN, SILENCE_TIMEOUT};
+use stripefs_protocol::timing::{PAGE_LEASE_DURATION, PAGE_LEASE_MARGIN, SILENCE_TIMEOUT, STALL_LIMIT};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
@@ -83,6 +84,16 @@ impl Mount {
         Self::start_on(client, link).await
     }
 
+    /// Starts mounts until one has drawn `coordinator`. The others release their leases.
+    async fn start_at_coordinator(cluster: &Cluster, coordinator: SocketAddr) -> Self {
+        loop {
+            let mount = Self::start(cluster).await;
+            if find_coordinator(&mount).await == coordinator {
+                return mount;
+            }
+        }
+    }
+
     /// Like a mount of the previous release, for the next five seconds at least.
     async fn start_without_channel(cluster: &Cluster) -> Self {
         let (client, link) = cluster.start_mount();
@@ -110,7 +121,7 @@ impl Mount {
     /// Returns the first page, from the cache if it is there.
     async fn read_page(&self, level: PageLeaseLevel) -> Vec<(u8, u64)> {
         if self.content.lock().page.is_none() {
-            let page = self.lease.read_pages(&self.file, level, 0, UNIT as usize).await.unwrap();
+            let page = self.lease.read_pages(&self.file, level, 0, UNIT as usize, || ()).await.unwrap();
             self.content.lock().page = Some(page);
         }
         list_runs(self.content.lock().page.as_ref().unwrap())
@@ -267,6 +278,43 @@ async fn scattered_bytes_take_one_write_that_keeps_a_concurrent_change() {
     expected[1] = 3;
     assert_eq!(writer.read_at(0, 2000).await.unwrap(), expected);
     assert_eq!(write_count.load(Relaxed), 2, "one conflict and one repetition");
+}
+
+#[tokio::test(start_paused = true)]
+async fn frequent_generations_neither_split_nor_starve_a_merged_write_back() {
+    for delay in [2, 20, 100].map(Duration::from_millis) {
+        let cluster = Cluster::start().await;
+        let (mount, (other, _)) = (Mount::start(&cluster).await, cluster.open_file().await);
+        mount.file.write_at(0, create_data(1, UNIT)).await.unwrap();
+        let write_count = Arc::new(AtomicUsize::new(0));
+        let counter = write_count.clone();
+        mount.link.set_interceptor(move |request| {
+            let Request::Storage(request) = request else { return Fault::None };
+            counter.fetch_add(matches!(request, StorageRequest::Mutate(_)).into(), Relaxed);
+            Fault::Delay(delay)
+        });
+        let touch_repeatedly = async {
+            loop {
+                let changes =
+                    AttributeChanges { modification_time: Some(TimeChange::Now), ..Default::default() };
+                other.set_attributes(ROOT, changes).await.unwrap();
+            }
+        };
+        let runs = Vec::from_iter((0..UNIT as usize).step_by(8).map(|offset| offset..offset + 1));
+        let write_back_repeatedly = async {
+            for value in 2..12 {
+                let write_back =
+                    mount.file.write_back(0, create_data(value, UNIT), runs.clone(), None, Duration::ZERO);
+                tokio::time::timeout(STALL_LIMIT, write_back).await.expect("the write-back stalls").unwrap();
+                assert!(write_count.swap(0, Relaxed) <= 20, "delay {delay:?}: the write-back was split");
+                assert_eq!(other.read_at(0, 9).await.unwrap(), [value, 1, 1, 1, 1, 1, 1, 1, value][..]);
+            }
+        };
+        tokio::select! {
+            () = write_back_repeatedly => {}
+            never = touch_repeatedly => never,
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -431,7 +479,7 @@ async fn leases_outlast_a_metadata_outage() {
             writer.close().await.and(mount.file.close().await).unwrap();
             sleep_seconds(60).await;
             mount.content.lock().page =
-                Some(mount.lease.read_pages(&reader, PageLeaseLevel::Pages, 0, 10).await.unwrap());
+                Some(mount.lease.read_pages(&reader, PageLeaseLevel::Pages, 0, 10, || ()).await.unwrap());
             let request_count = count_requests(&mount.link, is_lease_request);
             sleep_seconds(5).await;
             assert_eq!(request_count.load(Relaxed), 0, "the leader protects a sealed file");
@@ -585,10 +633,11 @@ async fn a_stopped_coordinator_delays_writers_only_until_its_holders_have_left()
     for offset in [0, UNIT, 2 * UNIT] {
         let cluster = Cluster::start().await;
         let (writer, _, mount) = start_writer_and_mount(&cluster).await;
-        let (size_holder, closed_mount) = (Mount::start(&cluster).await, Mount::start(&cluster).await);
+        let coordinator = find_coordinator(&mount).await;
+        let size_holder = Mount::start_at_coordinator(&cluster, coordinator).await;
+        let closed_mount = Mount::start_at_coordinator(&cluster, coordinator).await;
         mount.lease.acquire(PageLeaseLevel::WritablePages).await.unwrap();
         sleep_seconds(5).await;
-        let coordinator = find_coordinator(&mount).await;
         closed_mount.lease.release();
         sleep(4 * INVALIDATION_TIME).await;
         closed_mount.link.set_interceptor(|_| Fault::Refuse);
@@ -606,10 +655,11 @@ async fn a_writer_waits_for_a_holder_that_is_cut_off_with_its_coordinator() {
     for lease_age in [0, 5] {
         let cluster = Cluster::start().await;
         let (writer, _, mount) = start_writer_and_mount(&cluster).await;
-        let size_holder = Mount::start(&cluster).await;
+        let coordinator = find_coordinator(&mount).await;
+        let size_holder = Mount::start_at_coordinator(&cluster, coordinator).await;
         // An older holder relies on shared subscriptions.
         sleep_seconds(lease_age).await;
-        cluster.stop_server(find_coordinator(&mount).await);
+        cluster.stop_server(coordinator);
         size_holder.link.set_interceptor(|_| Fault::Refuse);
         writer.write_at(0, create_data(2, 20)).await.unwrap();
         assert!(size_holder.content.lock().loss_time.is_some(), "the lease was {lease_age} s old");

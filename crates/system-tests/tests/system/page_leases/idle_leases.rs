@@ -90,7 +90,12 @@ async fn count_idle_frames(mount_count: usize, file_count: usize, is_known: fn(&
 }
 
 fn is_known_to_previous_release(request: &Frame) -> bool {
-    !matches!(request.clone().decode(), Ok(StorageRequest::PollChannel(_) | StorageRequest::RenewWatches(_)))
+    !matches!(
+        request.clone().decode(),
+        Ok(StorageRequest::PollChannel(_)
+            | StorageRequest::RenewWatches(_)
+            | StorageRequest::CheckOverwrites(_))
+    )
 }
 
 #[tokio::test(start_paused = true)]
@@ -209,6 +214,79 @@ async fn a_primary_relays_the_changes_of_a_writer_that_cannot_reach_the_coordina
     }
 }
 
+/// Delays each call and its reply.
+struct SlowLink(Arc<dyn Service>);
+
+impl SlowLink {
+    const DELAY: Duration = Duration::from_millis(150);
+}
+
+impl Service for SlowLink {
+    fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
+        let (peer, (sender, receiver)) = (peer.clone(), tokio::sync::oneshot::channel());
+        tokio::spawn(async move {
+            sleep(Self::DELAY).await;
+            self.0.clone().handle_call(&peer, request, Responder::new(move |reply| drop(sender.send(reply))));
+            let Ok(reply) = receiver.await else { return };
+            sleep(Self::DELAY).await;
+            responder.respond_with_frame(reply);
+        });
+    }
+
+    fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame) {
+        self.0.clone().handle_message(peer, message);
+    }
+}
+
+/// Gives the servers for which `is_slow` is true a [`SlowLink`].
+fn delay_servers(cluster: &Cluster, is_slow: impl Fn(SocketAddr) -> bool) {
+    // The services are visited in the order of their addresses.
+    let last_host = std::sync::atomic::AtomicU8::new(0);
+    cluster.replace_services(|service| {
+        let host = last_host.fetch_add(1, Relaxed) + 1;
+        Some(if host <= SERVER_COUNT && is_slow(get_address(host)) {
+            Arc::new(SlowLink(service))
+        } else {
+            service
+        })
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_leaves_a_slow_coordinator() {
+    let cluster = Cluster::start().await;
+    let (writer, _, mut mount) = start_writer_and_mount(&cluster).await;
+    while find_coordinator(&mount).await == find_primary(&mount).await {
+        mount = Mount::start(&cluster).await;
+    }
+    let coordinator = find_coordinator(&mount).await;
+    sleep_seconds(SETTLING_SECONDS).await;
+    delay_servers(&cluster, |address| address == coordinator);
+    sleep_seconds(3).await;
+    let start_time = Instant::now();
+    for size in 11..=40 {
+        writer.write_at(size - 1, create_data(2, 1)).await.unwrap();
+        assert_eq!(mount.get_size(), size);
+    }
+    assert!(start_time.elapsed() < PAGE_LEASE_DURATION, "the writes took {:?}", start_time.elapsed());
+    assert_eq!(mount.content.lock().loss_time, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_keeps_its_coordinator_if_all_are_slow() {
+    let cluster = Cluster::start().await;
+    let (writer, _, mount) = start_writer_and_mount(&cluster).await;
+    sleep_seconds(SETTLING_SECONDS).await;
+    delay_servers(&cluster, |_| true);
+    let is_release =
+        |request: &Request| matches!(request, Request::Storage(StorageRequest::ReleasePageLease(_)));
+    let release_count = count_requests(&mount.link, is_release);
+    for offset in 10..40 {
+        writer.write_at(offset, create_data(2, 1)).await.unwrap();
+    }
+    assert_eq!((release_count.load(Relaxed), mount.get_size()), (0, 40));
+}
+
 /// Answers coordinators, but hears nothing from the leader or the other replicas.
 struct IsolatedPrimary(Arc<dyn Service>);
 
@@ -295,6 +373,53 @@ async fn holders_wait_for_the_next_leader() {
     }
     sleep_seconds(SETTLING_SECONDS).await;
     assert_eq!((request_count.load(Relaxed), cache.0.load(Relaxed)), (0, 0));
+}
+
+/// Forty mounts write a file, close it and open it for reading. With `has_writer`, another client keeps it open. Returns
+/// the number of those that subscribe, and the duration of the slowest open.
+async fn read_after_writing(has_writer: bool) -> (usize, Duration) {
+    let cluster = Cluster::start().await;
+    let (writer, _) = cluster.open_file().await;
+    let mounts = Vec::from_iter((0..40).map(|_| cluster.start_mount()));
+    let mut files = Vec::new();
+    for (offset, (client, _)) in (0..).zip(&mounts) {
+        let file = open_striped(client, 3).await;
+        file.write_at(offset, create_data(1, 1)).await.unwrap();
+        files.push(file);
+    }
+    sleep_seconds(SETTLING_SECONDS).await;
+    files.extend((!has_writer).then(|| writer.clone()));
+    join_all(files.iter().map(|file| file.close())).await.into_iter().for_each(Result::unwrap);
+    let read_file = async |(client, link): &(Client, Arc<Link>)| {
+        let is_subscription =
+            |request: &Request| matches!(request, Request::Storage(StorageRequest::Subscribe(_)));
+        let (subscription_count, start_time) = (count_requests(link, is_subscription), Instant::now());
+        let file = client.open_file(ROOT, writer.get_id(), 4).await.unwrap();
+        let lease = file.create_page_lease(Arc::<LossCounter>::default()).unwrap();
+        lease.acquire(PageLeaseLevel::Size).await.unwrap();
+        assert_eq!(lease.get_size().await, Ok(40));
+        (usize::from(subscription_count.load(Relaxed) > 0), start_time.elapsed())
+    };
+    let results = join_all(mounts.iter().map(read_file)).await;
+    (results.iter().map(|result| result.0).sum(), results.iter().map(|result| result.1).max().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn most_readers_of_a_just_closed_file_contact_no_object() {
+    let (subscriber_count, duration) = read_after_writing(false).await;
+    assert!(
+        subscriber_count <= 8 && duration < PROMPT_REPLY_TIME,
+        "{subscriber_count} subscribers, {duration:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_of_a_file_with_a_writer_wait_for_no_seal() {
+    let (subscriber_count, duration) = read_after_writing(true).await;
+    assert!(
+        subscriber_count == 40 && duration < PROMPT_REPLY_TIME,
+        "{subscriber_count} subscribers, {duration:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
