@@ -14,3 +14,4 @@ A new worker also gave up the marker after one lease, although the thread had no
 `mappable_open_waits_for_a_chmod_that_discards_pages`, and in the model `long_preempted_chmod_discards_stores` and `chmod_waits_for_a_raise_that_has_outlasted_its_update`.
 
 **Cost.** From the end of the lease until that thread runs, the kernel has the old end of file. The reproducer's store to a later page now gets `SIGBUS`; 0.5.0 kept it.
+The expected failure `preempted_chmod_faults_mapping` shows that. Only an inflated size makes such a fault send a request, and the caller would then wait for its page while it holds the lock that proves its end.

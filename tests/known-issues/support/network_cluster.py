@@ -114,10 +114,10 @@ class NetworkCluster:
     def get_address(node):
         return f"192.0.2.{ {'m': 10, 's': 20, 'c': 100}[node[0]] + int(node[1:]) }"
 
-    def start_node(self, node):
+    def start_node(self, node, binary_path=BINARY_PATH):
         arguments = {"m": ["metadata", "run"], "s": ["server", "run"], "c": ["mount"]}[node[0]]
         with open(f"{self.log_directory}/{node}.log", "a") as log_file:
-            command = ["nsenter", f"--net=/run/netns/{node}", BINARY_PATH, "--cluster", f"{self.directory}/{node}", *arguments]
+            command = ["nsenter", f"--net=/run/netns/{node}", binary_path, "--cluster", f"{self.directory}/{node}", *arguments]
             self.processes[node] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
 
     def wait_until_ready(self, node):

@@ -1,7 +1,7 @@
-"""A synced store is kept after a read on a third mount has seen another mount's running write.
+"""A synced store is kept after a read on a third mount has seen another mount's running write-back.
 
-Steps: c1 sets a flag with pwrite. A process sees it with pread on c2, clears it through a mapping on c0, and calls msync and fsync.
-Another process loads another byte of that page on c0. --control clears the flag with pwrite.
+Steps: c1 sets a flag through a mapping, and calls msync. A process sees it with pread on c2, clears it through a mapping on c0,
+and calls msync and fsync. Another process loads another byte of that page on c0. --control clears the flag with pwrite.
 Expected: the flag is clear.
 """
 
@@ -19,12 +19,13 @@ def run_test():
     cluster = NetworkCluster(server_count=3, mount_count=3)
     local, remote, third = (os.open(f"{mount}/file", os.O_RDWR | os.O_CREAT) for mount in cluster.mounts)
     os.pwrite(remote, b"0" * mmap.PAGESIZE, 0)
-    mapping = mmap.mmap(local, mmap.PAGESIZE)
+    mapping, remote_mapping = mmap.mmap(local, mmap.PAGESIZE), mmap.mmap(remote, mmap.PAGESIZE)
     write_start, write_end = multiprocessing.Semaphore(0), multiprocessing.Semaphore(0)
 
     def set_flags():
         while write_start.acquire():
-            os.pwrite(remote, b"1", 0)
+            remote_mapping[0:1] = b"1"
+            remote_mapping.flush()
             write_end.release()
 
     def load_other_byte():
