@@ -29,6 +29,7 @@ The wait now lies between that inspection and the effect. In either position, th
 | Proceed while another user's thread is blocked on that lock, and keep the debt (chosen) | The `fsync` took 1.2 s instead of 13.5 s, on a machine with a load average above 100. |
 
 While calls wait, one thread reads the state of all programs' threads from `/proc`. It pauses for 20 times the last scan's duration, from 0.1 to 1 s.
+With 2,640 threads on the machine, that took 7% of a CPU. Beside eight threads with `--calls 2` in one directory, another user's `mkdir` there took at most 2.0 s.
 A thread in the state `D` may wait for the files whose descriptors its call names, and for those that it has just looked up or checked. A blocked `rename` may wait for any
 call on a name. So may a thread that shares a file with such a waiter.
 

@@ -39,7 +39,21 @@ were running. Its worker had been killed 10 s before. The cause is unknown, so t
 The first 151 passed again on a build between 764fefae and 86d71023, with the fix of the locks.
 
 **The slower reader** makes calls of 32 KiB beside 1,024 queued AIO writes of 4 KiB to its file. In alternating runs it got 0.26, 0.27 and 0.31 MiB/s on that later build, against 1.20, 1.42 and 0.43 on 0.4.0.
-No read took over 1.1 s. The cause is unknown.
+No read took over 1.1 s.
+
+A later series located the queue. These are the mean times of a read in ms, in three alternating runs on four CPUs of a busy machine:
+
+| The reader | 0.5.0 | This release |
+|---|--:|--:|
+| Alone | 0.5 to 0.7 | 0.4 to 1.1 |
+| The written range, on the writers' mount | 6.1 to 11.7 | 8.7 to 14.8 |
+| A range that is not being written, there | 16.7 to 19.2 | 16.3 to 32.5 |
+| Another unsealed file, there | 6.0 to 12.9 | 7.8 to 9.9 |
+| The written range, on another mount | 3.0 to 4.4 | 2.6 to 5.6 |
+| The written range, on the writers' mount, with 64 queued writes | 2.3 to 3.6 | 3.6 to 4.7 |
+
+So the read waits neither for overlapping writes nor mainly in the servers, but behind the writes in their own mount. In one run, the job's statistics put that time inside the client library,
+and not in the kernel's queue. Whether it is the runtime's run queue or a connection was not traced, and no fix was tried. Neither was the difference from 0.4.0 explained.
 
 The main job as an ordinary user had no wrong byte, and its slowest write took 3.6 s. After `cargo install --locked --git` of 01ad6145, the README's commands and `stripefs demo` passed. The demo also passed as an ordinary user,
 through the library, because only root could open `/dev/fuse`.

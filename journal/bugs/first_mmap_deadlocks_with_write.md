@@ -1,4 +1,4 @@
-# A first `mmap` deadlocks with a write of the same process (one of two causes is open)
+# A first `mmap` deadlocks with a write of the same process (one of two causes is a limit)
 
 **Found by.** `copy_file_range_keeps_the_first_store_to_other_bytes_of_its_pages`, which hung the whole mount suite in one of three runs.
 
@@ -18,8 +18,16 @@ shared `mmap`. The answer is then unknown, and the thread's system call identifi
 machine. The cost is a delay of 100 ms for such a write. `list_mapped_buffers` still waits: no `mmap` waits for a direct read, and giving
 up would lose the data.
 
-**2 is not fixed.** The mount could only refuse parallel writes, which serializes the ranks of a machine that write one file.
-SIGKILL ends the process.
+**2 is not fixed.** Both waits can begin before the write's first request, and the mount can end neither. SIGKILL ends the process.
+Its only choice is `FOPEN_PARALLEL_DIRECT_WRITES`, in the reply to `OPEN`, when it cannot know whether the process will map the file. MPI-IO programs have several threads and open with `O_RDWR` too.
+
+**Failed attempt.** A build without that flag returned from both calls in 3 of 3 runs, against 0 of 3. But it serializes the ranks of a mount that write one file.
+64 strided ranks on two mounts and six servers, on four CPUs of a busy machine, in three alternating runs with every byte verified:
+
+| Record | With the flag (MiB/s) | Without it |
+|---|--:|--:|
+| 1 MiB | 112, 125, 125 | 30, 37, 35 |
+| 47,008 bytes | 42, 40, 42 | 4.5, 5.6, 6.4 |
 
 **Tests.** `write_completes_while_an_mmap_of_its_process_waits_for_it`, which timed out without the fix of 1. The expected-failure test
 `first_mmap_deadlocks_with_write` shows 2.
