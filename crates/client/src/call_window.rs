@@ -13,6 +13,15 @@ const SHARED_CALL_COUNT: u32 = 256;
 /// Leaves each client four calls.
 const MAX_CLIENT_COUNT: u32 = SHARED_CALL_COUNT / 4;
 
+#[derive(Clone, Copy)]
+pub(crate) enum Admission {
+    /// The leader may hold the call, which would then occupy the window without causing load.
+    Immediate,
+    Query,
+    /// The leader has refused the last attempt for an overload.
+    Refused,
+}
+
 pub(crate) struct CallWindow {
     /// A call takes one permit for each waiting client.
     permits: Semaphore,
@@ -30,15 +39,18 @@ impl CallWindow {
         self.waiting_client_count.store(waiting_client_count.min(MAX_CLIENT_COUNT), Ordering::Relaxed);
     }
 
-    /// Runs `call` once the window has room. With `was_refused`, the leader has refused its last attempt for an overload.
+    /// Runs `call` once the window has room.
     pub async fn run_call<T>(
         &self,
         runtime: &Runtime,
-        was_refused: bool,
+        admission: Admission,
         call: impl Future<Output = T>,
     ) -> T {
-        let permit_count =
-            if was_refused { MAX_CLIENT_COUNT } else { self.waiting_client_count.load(Ordering::Relaxed) };
+        let permit_count = match admission {
+            Admission::Immediate => 0,
+            Admission::Query => self.waiting_client_count.load(Ordering::Relaxed),
+            Admission::Refused => MAX_CLIENT_COUNT,
+        };
         if permit_count == 0 {
             return call.await;
         }
@@ -50,6 +62,40 @@ impl CallWindow {
         match result {
             Ok(result) => result,
             Err(_) => call.await,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::future::join_all;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_queries_take_turns_and_a_held_one_leaves_the_window() {
+        const SECOND: Duration = Duration::from_secs(1);
+        let (window, runtime) =
+            (CallWindow::default(), Runtime::from_tokio(tokio::runtime::Handle::current()));
+        window.record_backlog(3000);
+        for (admission, call_duration, expected_duration) in [
+            (Admission::Immediate, SECOND, SECOND),
+            (Admission::Query, SECOND, 2 * SECOND),
+            (Admission::Query, 10 * SECOND, MAX_LEADER_QUEUE_TIME + 10 * SECOND),
+        ] {
+            let start_time = Instant::now();
+            join_all(
+                (0..8).map(|_| window.run_call(&runtime, admission, async { sleep(call_duration).await })),
+            )
+            .await;
+            assert!(
+                start_time.elapsed().abs_diff(expected_duration) < SECOND / 10,
+                "{:?}",
+                start_time.elapsed()
+            );
         }
     }
 }

@@ -28,7 +28,7 @@ use tokio::sync::oneshot;
 use crate::activity::{Account, Meter};
 use crate::background_call::run_in_background;
 use crate::cache::Cache;
-use crate::call_window::CallWindow;
+use crate::call_window::{Admission, CallWindow};
 use crate::clock::ClockEstimate;
 use crate::handover::Handover;
 use crate::job::JobTransport;
@@ -269,7 +269,7 @@ impl Context {
         call: C,
     ) -> Result<C::Response> {
         let mut attempts = Attempts::new(self, scope);
-        let result = self.repeat_call(call, Some((id, permit, &mut attempts))).await;
+        let result = self.repeat_call(call, Admission::Immediate, Some((id, permit, &mut attempts))).await;
         attempts.finish(!matches!(result, Err(Error::Unreachable { .. } | Error::Closed))).await;
         result
     }
@@ -363,22 +363,31 @@ impl Context {
 
     /// Repeats `call` until the leader answers it, or the wait policy gives up.
     pub(crate) async fn call_metadata<C: Call<Error = MetadataError>>(&self, call: C) -> Result<C::Response> {
-        self.repeat_call(call, None).await
+        self.repeat_call(call, Admission::Immediate, None).await
+    }
+
+    /// Like [`Self::call_metadata`], for a query that the leader never holds for a lock, a recall or a transfer.
+    pub(crate) async fn query_metadata<C: Call<Error = MetadataError>>(
+        &self,
+        call: C,
+    ) -> Result<C::Response> {
+        self.repeat_call(call, Admission::Query, None).await
     }
 
     /// With a `change`, each attempt has a deadline.
     async fn repeat_call<C: Call<Error = MetadataError>>(
         &self,
         mut call: C,
+        first_admission: Admission,
         mut change: Option<(RequestId, Option<OpenPermit>, &mut Attempts<'_>)>,
     ) -> Result<C::Response> {
         let _wait = Wait::begin(DelayCause::Metadata);
         self.check_open()?;
         self.account.iter().for_each(Account::record_metadata_call);
         let (mut retry, start_time) = (self.start_retry(), self.runtime.get_boot_time());
-        let mut is_overloaded = false;
+        let mut admission = first_admission;
         loop {
-            let answer = self.call_window.run_call(&self.runtime, is_overloaded, async {
+            let answer = self.call_window.run_call(&self.runtime, admission, async {
                 match &mut change {
                     Some(change) => Box::pin(self.send_attempts(&mut call, change, &retry)).await,
                     None => self.call_metadata_once(call.clone(), None).await,
@@ -389,7 +398,12 @@ impl Context {
                 result = answer => result,
                 error = self.wait_for_metadata_timeout() => return Err(error),
             };
-            is_overloaded = matches!(&result, Err(Error::Unreachable { reason, .. }) if reason.ends_with(OVERLOAD_REASON));
+            admission = match &result {
+                Err(Error::Unreachable { reason, .. }) if reason.ends_with(OVERLOAD_REASON) => {
+                    Admission::Refused
+                }
+                _ => first_admission,
+            };
             match result {
                 Err(error) if error.is_retryable() => self.record_failure(&mut retry, || error)?,
                 result => {

@@ -22,9 +22,9 @@ impl Client {
         extension: FilterExtension,
     ) -> Result<Vec<FoundEntry>> {
         let mut entries = if extension == FilterExtension::default() {
-            self.context.call_metadata(request.clone()).await?
+            self.context.query_metadata(request.clone()).await?
         } else {
-            self.context.call_metadata(FindFilesExtended(request.clone(), extension.clone())).await?
+            self.context.query_metadata(FindFilesExtended(request.clone(), extension.clone())).await?
         };
         let is_unresolved = |entry: &FoundEntry| entry.is_match.is_none();
         let files =

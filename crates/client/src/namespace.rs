@@ -57,7 +57,7 @@ impl Client {
             user: user.clone(),
             entries: entries.map(|(parent, name)| (parent, name.into())),
         };
-        match self.context.call_metadata(request).await {
+        match self.context.query_metadata(request).await {
             // A leader of the previous release lacks the request.
             Err(Error::Metadata(MetadataError::InvalidRequest(_))) => {}
             result => return result,
@@ -76,7 +76,7 @@ impl Client {
     /// See [`ListAncestors`].
     #[doc(hidden)]
     pub async fn list_ancestors(&self, user: &User, directory: FileId) -> Result<Vec<(FileId, Name)>> {
-        self.context.call_metadata(ListAncestors { user: user.clone(), directory }).await
+        self.context.query_metadata(ListAncestors { user: user.clone(), directory }).await
     }
 
     /// Returns exact attributes. It asks the file's objects if it has writers.
@@ -103,7 +103,7 @@ impl Client {
     /// Like [`Self::get_privileges`], with the state of the set-group-ID bit.
     #[doc(hidden)]
     pub async fn describe_privileges(&self, user: &User, file: FileId) -> Result<PrivilegeDetails> {
-        self.context.call_metadata(DescribePrivileges { user: user.clone(), file }).await
+        self.context.query_metadata(DescribePrivileges { user: user.clone(), file }).await
     }
 
     /// Waits for an outage of the metadata service, and then returns the exact size of an open file from its objects.
@@ -154,7 +154,7 @@ impl Client {
     /// `mask` has the bits of `access(2)`: 4 read, 2 write, 1 execute.
     pub async fn check_access(&self, user: &User, file: FileId, mask: u8) -> Result<()> {
         self.trace_file_call("check_access", file, async {
-            self.context.call_metadata(CheckAccess { user: user.clone(), file, mask }).await
+            self.context.query_metadata(CheckAccess { user: user.clone(), file, mask }).await
         })
         .await
     }
@@ -289,8 +289,10 @@ impl Client {
 
     /// Returns the target of a symbolic link.
     pub async fn read_link(&self, file: FileId) -> Result<Bytes> {
-        self.trace_file_call("read_link", file, async { self.context.call_metadata(ReadLink { file }).await })
-            .await
+        self.trace_file_call("read_link", file, async {
+            self.context.query_metadata(ReadLink { file }).await
+        })
+        .await
     }
 
     /// Returns the entries whose cookie is above `after`, which is 0 for the first page. `.` and `..` are
@@ -331,7 +333,7 @@ impl Client {
         // The first read finds this page in the cache, unless the directory is changing and gets no lease.
         let page = match self.context.find_cached_attributes(first_page.directory) {
             Some(_) => self.context.read_directory_page(first_page).await?,
-            None => self.context.call_metadata(ReadDirectory { max_entry_count: 1, ..first_page }).await?,
+            None => self.context.query_metadata(ReadDirectory { max_entry_count: 1, ..first_page }).await?,
         };
         Ok(page.permit)
     }
@@ -339,7 +341,7 @@ impl Client {
     /// Reads a page with a permit. It is not cached, because its user may have lost the read permission.
     #[doc(hidden)]
     pub async fn read_open_directory(&self, request: ReadDirectory) -> Result<DirectoryPage> {
-        self.context.call_metadata(request).await
+        self.context.query_metadata(request).await
     }
 
     async fn complete_entry(&self, mut entry: DirectoryEntry) -> Result<DirectoryEntry> {
@@ -389,7 +391,7 @@ impl Client {
                 return Err(FileError::NoAttribute.into());
             }
             self.context
-                .call_metadata(GetExtendedAttribute { user: user.clone(), file, name: name.into() })
+                .query_metadata(GetExtendedAttribute { user: user.clone(), file, name: name.into() })
                 .await
         })
         .await
@@ -401,7 +403,7 @@ impl Client {
             if self.context.has_no_extended_attributes(file) {
                 return Ok(Vec::new());
             }
-            self.context.call_metadata(ListExtendedAttributes { user: user.clone(), file }).await
+            self.context.query_metadata(ListExtendedAttributes { user: user.clone(), file }).await
         })
         .await
     }
@@ -425,7 +427,7 @@ impl Client {
     /// Returns the size and the free space of all pools.
     pub async fn get_capacity(&self) -> Result<Capacity> {
         self.trace_file_call("get_capacity", FileId::ROOT, async {
-            self.context.call_metadata(GetCapacity).await
+            self.context.query_metadata(GetCapacity).await
         })
         .await
     }
@@ -433,13 +435,14 @@ impl Client {
     /// Returns the figures of `statfs(2)`: those of the pool to which `file`, or a directory's default striping, is
     /// limited. Without one, they are those of all pools.
     pub async fn get_file_capacity(&self, file: FileId) -> Result<Capacity> {
-        self.trace_file_call("get_capacity", file, self.context.call_metadata(GetFileCapacity { file })).await
+        self.trace_file_call("get_capacity", file, self.context.query_metadata(GetFileCapacity { file }))
+            .await
     }
 
     /// Returns the quotas of the trees that contain `file` or start there, of `user`, and of that user's groups.
     pub async fn get_quotas(&self, user: &User, file: FileId) -> Result<QuotaReport> {
         self.trace_file_call("get_quotas", file, async {
-            self.context.call_metadata(GetQuotas { user: user.clone(), file }).await
+            self.context.query_metadata(GetQuotas { user: user.clone(), file }).await
         })
         .await
     }
@@ -447,7 +450,7 @@ impl Client {
     /// Returns a file's layout, or a directory's default for new files.
     pub async fn get_striping(&self, file: FileId) -> Result<StripingReport> {
         self.trace_file_call("get_striping", file, async {
-            self.context.call_metadata(GetStriping { file }).await
+            self.context.query_metadata(GetStriping { file }).await
         })
         .await
     }

@@ -15,7 +15,7 @@ impl Client {
     /// Returns one page of the files that lost their last name in `directory`, and that `user` owns or has removed.
     pub async fn list_trash(&self, user: &User, directory: FileId, query: TrashQuery) -> Result<TrashPage> {
         let request = ListTrash { user: user.clone(), directory, query };
-        self.trace_file_call("list_trash", directory, self.context.call_metadata(request)).await
+        self.trace_file_call("list_trash", directory, self.context.query_metadata(request)).await
     }
 
     /// Like [`Self::list_trash`], with the cause of each removal, and the removed names that the trash lacks.
@@ -26,7 +26,7 @@ impl Client {
         query: TrashQuery,
     ) -> Result<RemovalPage> {
         let request = ListRemovals(ListTrash { user: user.clone(), directory, query });
-        match self.trace_file_call("list_removals", directory, self.context.call_metadata(request)).await {
+        match self.trace_file_call("list_removals", directory, self.context.query_metadata(request)).await {
             // A leader of the previous release lacks the request.
             Err(Error::Metadata(MetadataError::InvalidRequest(_))) => {
                 self.list_trash(user, directory, query).await.map(Into::into)

@@ -152,7 +152,7 @@ impl Context {
             self.request_session();
             return Ok(None);
         };
-        let reply = self.call_metadata(LeaseFiles { holder: start.holder, query: query.clone() }).await?;
+        let reply = self.query_metadata(LeaseFiles { holder: start.holder, query: query.clone() }).await?;
         self.cache.lock_state().insert_files(start, &query, &reply);
         Ok(Some(reply))
     }
@@ -171,7 +171,7 @@ impl Context {
         Box::pin(async {
             match self.query_attributes(LeaseQuery::Attributes(GetAttributes { file })).await? {
                 Some(attributes) => Ok(attributes),
-                None => self.call_metadata(GetAttributes { file }).await,
+                None => self.query_metadata(GetAttributes { file }).await,
             }
         })
         .await
@@ -202,7 +202,7 @@ impl Context {
                 }
             }
             let Some(attributes) = self.query_attributes(LeaseQuery::Lookup(request.clone())).await? else {
-                return self.call_metadata(request.clone()).await;
+                return self.query_metadata(request.clone()).await;
             };
             self.cache.listings.lock().record_lookup(parent, name, attributes.file);
             Ok(attributes)
@@ -230,7 +230,7 @@ impl Context {
         request: ReadDirectory,
     ) -> Result<DirectoryPage> {
         if request.includes_attributes {
-            return self.call_metadata(request).await;
+            return self.query_metadata(request).await;
         }
         if let Some(page) = self.lock_unexpired_cache().and_then(|state| state.find_page(&request)) {
             return Ok(page);
@@ -242,7 +242,7 @@ impl Context {
             .and_then(|reply| reply.page)
         {
             Some(page) => page,
-            None => self.call_metadata(request).await?,
+            None => self.query_metadata(request).await?,
         };
         if self.cache.is_enabled() {
             self.cache.listings.lock().insert_page(directory, after, &page);
