@@ -149,17 +149,22 @@ fn undelete_of_a_database_returns_its_journal_or_names_it() {
 fn undelete_returns_a_walked_journal_only_if_its_database_has_not_changed_since() {
     let directory = SharedDirectory::create();
     let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));
-    run_shell(&directory, "echo data | tee kept kept-wal replaced replaced-wal >/dev/null");
+    run_shell(
+        &directory,
+        "echo data | tee backup kept kept-wal renamed renamed-wal replaced replaced-wal >/dev/null",
+    );
     let mut entries = fs::read_dir(directory.get_path(0, "")).unwrap();
     entries.next().unwrap().unwrap();
     let remove_file = |name| fs::remove_file(directory.get_path(0, name)).unwrap();
-    ["kept-wal", "replaced-wal"].into_iter().for_each(remove_file);
+    ["kept-wal", "renamed-wal", "replaced-wal"].into_iter().for_each(remove_file);
     // A restored backup has an earlier modification time.
-    run_shell(&directory, "echo backup >replaced; touch -d 2001-01-01 replaced");
-    ["kept", "replaced"].into_iter().for_each(remove_file);
+    run_shell(&directory, "echo backup >replaced; touch -d 2001-01-01 replaced; mv backup renamed");
+    ["kept", "renamed", "replaced"].into_iter().for_each(remove_file);
     cluster.run_command(&format!("undelete {root}/kept"));
-    assert_contains(&cluster.run_failing_command(&format!("undelete {root}/replaced")), "not recovered");
-    assert_eq!(list_names(&directory, ""), ["kept", "kept-wal", "replaced"]);
+    for name in ["renamed", "replaced"] {
+        assert_contains(&cluster.run_failing_command(&format!("undelete {root}/{name}")), "not recovered");
+    }
+    assert_eq!(list_names(&directory, ""), ["kept", "kept-wal", "renamed", "replaced"]);
 }
 
 #[test]

@@ -34,13 +34,15 @@ fn existed_at_removal(file: &RemovedFile, other: &RemovedFile) -> Option<bool> {
     Some(file.get_entry()?.file <= other.max_file_id?)
 }
 
-/// Finds among `journals`, which have one name, the one that the database at index `database` may need.
+/// Finds among `journals`, which have one name, the one that the database at index `database` may need. `namesakes` are
+/// all files with that database's name.
 fn judge_journals(
     tree: &TrashTree,
     removals: &Removals,
     is_selected: &[bool],
     journals: &[usize],
     database: usize,
+    namesakes: &[usize],
 ) -> Option<(usize, JournalVerdict)> {
     let database_file = &tree.files[database];
     let get_time = |index: &usize| tree.files[*index].removal.service_time;
@@ -73,7 +75,12 @@ fn judge_journals(
     let is_unchanged =
         entry.zip(database_file.data_change_time).is_some_and(|(entry, time)| time < entry.removal_time);
     let is_one_removal = is_walked(journal) && is_walked(database_file);
-    build_verdict(index, existed.filter(|_| is_unchanged && is_one_removal))
+    // A rename can put an older file in the place of the journal's database.
+    let may_have_other_database = namesakes.iter().any(|other| {
+        *other != database
+            && existed_at_removal(journal, &tree.files[*other]).unwrap_or(get_time(other) > get_time(&index))
+    });
+    build_verdict(index, existed.filter(|_| is_unchanged && is_one_removal && !may_have_other_database))
 }
 
 /// Replaces the selection of journals with at most one for each name, and returns the verdicts on those. The first
@@ -94,6 +101,13 @@ pub fn select_journals(
             None => {}
         }
     }
+    let mut namesakes: HashMap<_, _> =
+        journals.keys().map(|&(parent, name, _)| ((parent, name), Vec::new())).collect();
+    for (index, file) in tree.files.iter().enumerate() {
+        if let Some(indexes) = namesakes.get_mut(&(file.parent, &file.get_name().0[..])) {
+            indexes.push(index);
+        }
+    }
     let is_returning = |&index: &usize| {
         let file = &tree.files[index];
         !file.is_directory()
@@ -102,7 +116,9 @@ pub fn select_journals(
     let mut verdicts = HashMap::new();
     for ((parent, name, _), indexes) in journals {
         let verdict = match last_files.get(&(parent, name)).copied().filter(is_returning) {
-            Some(database) => judge_journals(tree, removals, is_selected, &indexes, database),
+            Some(database) => {
+                judge_journals(tree, removals, is_selected, &indexes, database, &namesakes[&(parent, name)])
+            }
             None => indexes
                 .iter()
                 .find(|&&index| is_selected[index])

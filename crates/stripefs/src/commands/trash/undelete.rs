@@ -171,7 +171,7 @@ impl Recovery<'_> {
     }
 
     /// Returns the removed ancestors of `location`, the file that had this path, and the number of those. The journals
-    /// of that name follow them.
+    /// of that name follow them, with the other files that had it.
     async fn find_removed_path(&self, location: &Location) -> Result<(TrashTree, usize)> {
         let (mut directory, mut names) = (location.clone(), Vec::new());
         while names.is_empty() || !self.access.is_directory(&directory).await? {
@@ -188,9 +188,11 @@ impl Recovery<'_> {
                 Some(id) => file.get_entry().is_some_and(|entry| entry.file.0 == id),
                 None => true,
             };
-            let Some(file) = self.list_named_files(&tree, &name).await?.into_iter().find(is_selected) else {
+            let mut namesakes = self.list_named_files(&tree, &name).await?;
+            let Some(index) = namesakes.iter().position(is_selected) else {
                 bail!("the trash has no such file of yours with the name {name:?}")
             };
+            let file = namesakes.remove(index);
             let is_renamed = names.is_empty() && self.arguments.new_name.is_some();
             match &file.content {
                 Content::Kept(entry) => {
@@ -204,6 +206,9 @@ impl Recovery<'_> {
             for suffix in JOURNAL_SUFFIXES.into_iter().filter(|_| !file.is_directory()) {
                 journals
                     .extend(self.list_named_files(&tree, &[&name.0[..], suffix].concat()[..].into()).await?);
+            }
+            if !journals.is_empty() {
+                journals.extend(namesakes);
             }
             tree.files.push(file);
         }

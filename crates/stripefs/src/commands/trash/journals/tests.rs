@@ -139,7 +139,7 @@ impl Model {
 #[test]
 fn a_journal_returns_only_with_its_database_and_a_required_one_is_never_omitted_silently() {
     let (mut paired_count, mut doubtful_count) = (0, 0);
-    for seed in 0..50_000 {
+    for seed in 0..60_000 {
         let (generator, mut model) = (&mut StdRng::seed_from_u64(seed), Model::default());
         let (journal_name, is_finalized) = (["db-journal", "db-wal"][seed as usize % 2], seed % 5 > 0);
         (0..generator.random_range(1..16))
