@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use stripefs_archive::{Archive, BackupDirectory, open_tier};
-use stripefs_metadata::restore::Restore;
+use stripefs_metadata::restore::{Restore, ServerReports};
 use stripefs_protocol::archive::{TierConfiguration, TierIdentity, TierLocation};
 use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
 use stripefs_runtime::Runtime;
@@ -86,6 +86,19 @@ fn get_bucket(location: &TierLocation) -> Option<(&str, &str)> {
     }
 }
 
+fn resolve_location(location: &TierLocation) -> TierLocation {
+    match location {
+        TierLocation::Directory { path } => {
+            TierLocation::Directory { path: path.canonicalize().unwrap_or_else(|_| path.clone()) }
+        }
+        location => location.clone(),
+    }
+}
+
+fn is_same_location(first: &TierLocation, second: &TierLocation) -> bool {
+    resolve_location(first).compute_checksum() == resolve_location(second).compute_checksum()
+}
+
 /// Returns false if `given` may be this machine's path or endpoint for `tier`.
 async fn has_moved(runtime: &Runtime, tier: &TierConfiguration, given: &TierLocation) -> bool {
     let Some(bucket) = get_bucket(given) else { return false };
@@ -104,7 +117,7 @@ pub(super) async fn restore_tier(
     runtime: &Runtime,
     mut restore: Restore,
     backup_tier: Option<TierConfiguration>,
-    last_used: Option<TierIdentity>,
+    reports: &ServerReports,
     options: &RestoreOptions,
     cluster_id: &str,
 ) -> Result<Restore> {
@@ -112,16 +125,30 @@ pub(super) async fn restore_tier(
         restore.omit_tier();
     }
     let backup_revision = backup_tier.as_ref().map(|tier| tier.revision);
-    let moved_tier = last_used.filter(|tier| Some(tier.revision) > backup_revision);
-    let backup_checksum = backup_tier.as_ref().map(|tier| tier.location.compute_checksum());
-    let recorded_checksum = moved_tier.map(|tier| tier.location_checksum).or(backup_checksum);
-    if let Some(given) = options.tier.as_ref().filter(|_| !options.is_tier_lost) {
-        ensure!(
-            backup_checksum != Some(given.compute_checksum()) || backup_checksum == recorded_checksum,
-            "the archive tier has left {given} since this backup; name its new location with --tier, or add \
-             --lost-tier if that is lost"
-        );
-    }
+    let moved_tier = reports.find_tier().filter(|tier| Some(tier.revision) > backup_revision);
+    let backup_location = backup_tier.as_ref().map(|tier| &tier.location);
+    let is_backup_location =
+        options.tier.as_ref().zip(backup_location).map(|(given, old)| is_same_location(given, old));
+    let new_checksum = moved_tier
+        .map(|tier| tier.location_checksum)
+        .filter(|checksum| Some(*checksum) != backup_location.map(TierLocation::compute_checksum));
+    let is_recorded = match (&options.tier, new_checksum) {
+        (Some(given), Some(checksum)) => {
+            let is_recorded =
+                [given, &resolve_location(given)].map(TierLocation::compute_checksum).contains(&checksum);
+            // An earlier restore may have given the disks a wrong location, which its repetition must be able to correct.
+            ensure!(
+                is_recorded
+                    || is_backup_location != Some(true)
+                    || options.is_tier_lost
+                    || restore.is_repetition(reports)?,
+                "the archive tier has left {given} since this backup; name its new location with --tier, or add \
+                 --lost-tier if that is lost"
+            );
+            is_recorded
+        }
+        _ => is_backup_location != Some(false),
+    };
     let mut tier = select_tier(backup_tier, moved_tier, options)?;
     if let (None, Some(location)) = (&tier, &options.tier) {
         let describe_failure = || {
@@ -151,7 +178,6 @@ pub(super) async fn restore_tier(
     }
     // This machine may have a directory tier at another path than the storage servers.
     let location = options.tier.as_ref().unwrap_or(&tier.location);
-    let is_recorded = recorded_checksum.is_none_or(|recorded| recorded == location.compute_checksum());
     let list_copies = async {
         let archive = Archive::new(open_tier(location)?, tier.archive);
         let print_warning = |warning| print_diagnostic(format_args!("stripefs: {warning}"));

@@ -439,6 +439,41 @@ fn a_mirror_that_lacks_only_copies_newer_than_the_backup_proves_no_file_deleted(
 }
 
 #[test]
+fn a_symbolic_link_to_the_tier_is_no_mirror() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    for name in ["file", "deleted"] {
+        model.create_file(cluster, name, "-c 1", MIB);
+        cluster.release_files(&format!("mnt/0/{name}"));
+    }
+    cluster.run_command("metadata backup backups");
+    let copy_directory = get_update_directory(cluster, "deleted").parent().unwrap().to_owned();
+    cluster.delete_file_and_wait("deleted");
+    model.0.remove("deleted");
+    wait_until("the copy is deleted", || !copy_directory.exists());
+    std::os::unix::fs::symlink(cluster.get_tier_directory(), cluster.get_directory().join("link")).unwrap();
+    model.verify_files(cluster, &cluster.restore_metadata("backups --tier link", 0..2, 0));
+}
+
+#[test]
+fn a_repeated_restore_returns_from_a_mirror_to_the_tier() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    let [tier, mirror] = [S3Server::start(), S3Server::start()];
+    cluster.run_command(&format!("tier configure {}", tier.format_arguments()));
+    copy_tree(&tier.get_bucket_directory(), &mirror.get_bucket_directory());
+    fs::rename(mirror.get_bucket_directory().join("some"), mirror.get_bucket_directory().join("old"))
+        .unwrap();
+    model.create_file(cluster, "file", "-c 1", MIB);
+    cluster.release_files("mnt/0/file");
+    cluster.wait_for_deletions();
+    cluster.run_command("metadata backup backups");
+    let [tier_arguments, mirror_arguments] = [&tier, &mirror]
+        .map(|server| format!("backups --tier {}", server.format_arguments().replace(" --", " --tier-")));
+    cluster.restore_metadata(&mirror_arguments.replace("/some/", "/old/"), 0..2, 3);
+    (0..2).for_each(|server| wait_for_labels(cluster, server, 2));
+    model.verify_files(cluster, &cluster.restore_metadata(&tier_arguments, 0..2, 0));
+}
+
+#[test]
 fn the_former_location_of_the_tier_is_refused() {
     let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
     model.create_file(cluster, "file", "-c 1", MIB);
@@ -449,7 +484,7 @@ fn the_former_location_of_the_tier_is_refused() {
     cluster.wait_for_deletions();
     (0..2).for_each(|server| wait_for_labels(cluster, server, 2));
     cluster.prepare_restore(0..2);
-    let command = format!("metadata restore backups --tier {}", cluster.get_tier_directory().display());
+    let command = format!("metadata restore backups --tier {}/", cluster.get_tier_directory().display());
     assert_contains(&cluster.run_failing_command(&command), "name its new location");
     model.verify_files(cluster, &cluster.restore_metadata("backups --tier mirror", 0..2, 0));
 }
