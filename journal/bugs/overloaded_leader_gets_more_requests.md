@@ -18,6 +18,9 @@ because the first refusal comes after 2.5 s. A flag with a fixed window of four 
 
 The leader now answers 1,345 to 1,354 queries a second in the overload, against a peak of 1,405 to 1,447 (seeds 1 to 5). The slowest call takes 4.1 s, which is the time to work off the excess.
 
-**Cost.** During a backlog, a client's calls wait behind its own slow ones for up to 2.5 s each. Clients of 0.5.0, and those without a session, get no window until a refusal.
+The first version applied the window to all calls. A second tester blocked 1,500 threads in `flock`, whose held requests filled it, so that a `mkdir` took 10.5 s instead of 0.7.
+It now applies to queries of names and attributes, and to refused calls.
+
+**Cost.** During a backlog, a client's queries wait for each other. Clients of 0.5.0, and those without a session, get no window until a refusal.
 
 **Test.** `a_leader_with_twice_its_load_keeps_its_throughput_and_recovers`.

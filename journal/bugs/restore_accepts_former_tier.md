@@ -9,6 +9,12 @@
 **Fix.** The restore refuses that location without `--lost-tier`. Accepting it and doubting the released files was tried first. The disks then recorded the old location, so a repeated
 restore with the new one left files that gave `EIO`.
 
+A second tester passed the refusal with a slash at the path's end, so directories are compared by their resolved paths. The refusal also kept a repeated restore from correcting a mirror
+that the first had recorded, so it does not apply to a repetition.
+
+**What remains.** A location between two moves, or the former one in a repetition, counts as another path of the tier, like [a stale mirror](restore_trusts_stale_mirror.md).
+Telling them apart needs the tier's revision in the tier itself.
+
 **Cost.** If the new location is lost, the files that the old one still has are listed as `damaged`.
 
-**Test.** `the_former_location_of_the_tier_is_refused`.
+**Tests.** `the_former_location_of_the_tier_is_refused`, `a_repeated_restore_returns_from_a_mirror_to_the_tier`.
