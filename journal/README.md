@@ -27,6 +27,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Restripe through backed objects](restripe.md)
 - [Coded fills and repacks](repack.md)
 - [Recoding in place](recode.md)
+- [Recoding shared codewords in rounds](recode-rounds.md)
 - [The leader's syncs of shards](shard-syncs.md)
 - [Syncs, frees and verification on the storage server](shard-maintenance.md)
 - [Calls beside frequent truncates and renames](frequent-truncates.md)
