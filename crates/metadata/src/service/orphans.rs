@@ -7,6 +7,7 @@ use futures::future::join;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use stripefs_consensus::View;
+use stripefs_controller_state::record::tables::FILES;
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::MetadataError;
 
@@ -21,10 +22,33 @@ const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const TIER_RETRY_DELAY: Duration = Duration::from_secs(1);
 const ORPHAN_PAGE_SIZE: usize = 4096;
 const DELETION_BATCH_SIZE: usize = 256;
+/// Each replica or shard costs two rows in the serial apply, and one file can have thousands.
+const MAX_DELETED_REPLICA_COUNT: usize = 4096;
 /// A deferred orphan is tried again after this part of the time since its removal, within these bounds.
 const DEFERRAL_DIVISOR: u32 = 8;
 const MIN_DEFERRAL: Duration = Duration::from_secs(1);
 pub(super) const MAX_DEFERRAL: Duration = Duration::from_secs(60);
+
+/// A record that is absent or unreadable counts as empty.
+fn count_replicas(view: &dyn View, file: FileId) -> usize {
+    FILES.get_row(view, &file).ok().flatten().map_or(0, |record| {
+        record.objects.iter().map(|object| object.replicas.len()).sum::<usize>()
+            + record.list_shards().count()
+    })
+}
+
+/// Ends each batch with the file that reaches [`MAX_DELETED_REPLICA_COUNT`].
+fn split_deletions(files: &[FileId], count_replicas: impl Fn(FileId) -> usize) -> Vec<&[FileId]> {
+    let mut replica_count = 0;
+    Vec::from_iter(files.split_inclusive(|&file| {
+        replica_count += count_replicas(file);
+        let is_full = replica_count >= MAX_DELETED_REPLICA_COUNT;
+        if is_full {
+            replica_count = 0;
+        }
+        is_full
+    }))
+}
 
 impl Leader {
     async fn load_orphans(&self) {
@@ -101,9 +125,11 @@ impl Leader {
     async fn commit_orphan_deletion(&self, files: &[FileId]) {
         self.controller.prepare_deletions(files).await;
         let build_change = |files: &[FileId]| Change::DeleteOrphans(files.to_vec());
-        let (files, _) = self.commit_for_orphans::<()>("orphan deletion", files, build_change).await;
-        self.with_sessions(|table| table.locks.end_deletion(&files));
-        files.iter().for_each(|&file| self.controller.notify_file_changed(file));
+        for batch in split_deletions(files, |file| count_replicas(&*self.store.get_view(), file)) {
+            let (files, _) = self.commit_for_orphans::<()>("orphan deletion", batch, build_change).await;
+            self.with_sessions(|table| table.locks.end_deletion(&files));
+            files.iter().for_each(|&file| self.controller.notify_file_changed(file));
+        }
     }
 
     /// Keeps every later leader from opening or undeleting the orphans `files`.
@@ -223,6 +249,22 @@ impl Leader {
             if files.len() < DELETION_BATCH_SIZE {
                 self.runtime.sleep(TICK_INTERVAL).await;
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wide_files_are_deleted_in_smaller_batches() {
+        let files = Vec::from_iter((0..256).map(FileId));
+        for (replica_count, batch_length) in [(2, 256), (1024, 4), (1500, 3), (10_000, 1)] {
+            assert_eq!(
+                split_deletions(&files, |_| replica_count),
+                Vec::from_iter(files.chunks(batch_length))
+            );
         }
     }
 }
