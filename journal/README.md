@@ -88,6 +88,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One cluster clock for file times](cluster-clock.md)
 - [A restore decides on positive evidence](restore-decisions.md)
 - [Deep trees](deep-trees.md)
+- [Unbounded work](unbounded-work.md)
 
 ## Space and the archive
 

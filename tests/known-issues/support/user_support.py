@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 
 from clients_support import USER_ID, start_process
 from mount_support import BINARY_PATH
@@ -45,22 +44,3 @@ def run_script(user_id, directory, script, timeout=120):
             text=True,
             check=False,
         )
-
-
-def create_deep_directory(parent_path, depth, name, chain_count=16):
-    """Create `depth` nested directories called `name`, as `chain_count` concurrent chains. Return a descriptor of the deepest."""
-
-    def create_chain(index):
-        os.mkdir(f"{parent_path}/chain-{index}")
-        descriptor = os.open(f"{parent_path}/chain-{index}", os.O_PATH)
-        for _ in range(depth // chain_count):
-            os.mkdir(name, dir_fd=descriptor)
-            descriptor, parent_descriptor = os.open(name, os.O_PATH, dir_fd=descriptor), descriptor
-            os.close(parent_descriptor)
-        return descriptor
-
-    with ThreadPoolExecutor(chain_count) as executor:
-        descriptors = list(executor.map(create_chain, range(chain_count)))
-    for index in range(1, chain_count):
-        os.rename(f"{parent_path}/chain-{index}", "chain", dst_dir_fd=descriptors[index - 1])
-    return descriptors[-1]
