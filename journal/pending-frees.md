@@ -45,4 +45,7 @@ The renewal that acknowledges such an answer was built after the question, so it
 | The close of an unlinked file, under a quota | No failure in 32 runs, half of them beside 30 busy processes on 3 CPUs | None |
 
 On such slow disks, a write still gets `ENOSPC` after its 4 s if the leader changes before the file's deletion.
+A new leader deletes no orphan for 3 s, so that a client can report a grant of its predecessor. `a_write_waits_for_a_file_that_was_unlinked_just_before_a_leader_change`
+gets `ENOSPC` if each change of a disk takes 0.7 s, and not at 0.3 s. A build without that wait passed at 0.7 s too. It was not kept: a reassertion ends the retention
+of a session's listed files, so that build can delete a file whose grant is in flight. A safe version must retain them for those 3 s, and was not built.
 A punch of a released file makes it writable, and so gets `ENOSPC` like a write. It succeeded in 0.4.0. A layout request does not say which of the two it is for.

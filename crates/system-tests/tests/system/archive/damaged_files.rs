@@ -73,6 +73,23 @@ async fn the_release_of_a_damaged_file_waits_for_no_drain_or_migration() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_release_of_a_damaged_file_waits_for_no_earlier_restripe() {
+    let fixture = create_damaged_file().await;
+    let (administration, file) = (fixture.client.get_administration(), fixture.file.get_id());
+    // The second stays queued behind the fill of the first, which cannot end.
+    let mut ids = Vec::new();
+    for _ in 0..2 {
+        let change = StripingChange::default();
+        ids.push(administration.start_conversion(file, change, Placement::default(), None).await.unwrap());
+    }
+    sleep_seconds(5).await;
+    assert!(fixture.file.read_at(SIZE - 1, 1).await.is_err());
+    timeout(END_TIMEOUT, fixture.run_action(ArchiveAction::Release)).await.unwrap().unwrap();
+    assert!(fixture.wait_for_migration(ids[1]).await.unwrap_err().contains("a release recovers it"));
+    assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_time_that_is_set_while_an_object_is_lost_survives_its_return() {
     let mut fixture =
         Fixture::create_file(Cluster::start_sized(2, Default::default(), |_, _| {}).await).await;

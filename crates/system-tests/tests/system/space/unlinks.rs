@@ -159,6 +159,19 @@ async fn a_write_waits_for_the_deletions_of_an_earlier_leader() {
     assert_eq!(new.write_at(8 * MIB, create_data(1, RECORD_BYTES)).await, Ok(()));
 }
 
+/// Its assertion shows a known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "NoSpace")]
+async fn a_write_waits_for_a_file_that_was_unlinked_just_before_a_leader_change() {
+    let setup = Setup::start([16; 4]).await;
+    let (_, new) = fill_pool_beside_file(&setup, 2, Duration::from_millis(700)).await;
+    setup.client.unlink_file(ROOT, FileId::ROOT, b"file-0").await.unwrap();
+    setup.cluster.consensus.set_leader(None, Default::default());
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    setup.cluster.consensus.set_leader(Some(0), Default::default());
+    assert_eq!(new.write_at(8 * MIB, create_data(1, RECORD_BYTES)).await, Ok(()));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_write_waits_for_the_space_of_a_truncate() {
     for is_sealed in [false, true] {
