@@ -12,7 +12,13 @@ import subprocess
 import time
 from pathlib import Path
 
-from network_cluster import BINARY_PATH, IS_CONTROL, NetworkCluster, Probe, run_in_namespaces
+from network_cluster import (
+    BINARY_PATH,
+    IS_CONTROL,
+    NetworkCluster,
+    Probe,
+    run_in_namespaces,
+)
 from stall_support import STALL_LIMIT_SECONDS, report_longest_call
 
 FILE_COUNT, THREAD_COUNT = 24, 4
