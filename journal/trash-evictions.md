@@ -39,8 +39,8 @@ One user [filled them](bugs/removed_attributes_fill_metadata_disks.md) with the 
 | A shortage: evict what a fixed reserve lacks | Deleted rows free their space only at a later compaction. The deficit would persist and evict again, or exceed the trash and evict nothing. |
 | A limit: a quarter of the free space | Chosen. It is the rule of the pools, and apply rechecks it like any limit. |
 
-A replica with under 32 MiB free, or without an answer, sets no limit. So a disk that another program fills at once costs no trash. One that fills slowly takes the
-trash's space step by step, down to 32 MiB.
+A replica with under 32 MiB free, or without an answer, sets no limit. That was expected to cover other programs, and [did not](bugs/brief_follower_disk_use_evicts_trash.md).
+A fall of the free space now only stops the trash's growth, and shrinks it after an hour.
 
 An eviction alone frees too little. The state's compaction moves a table down for free if it overlaps nothing, so new attributes pass the tombstones of the old ones, which stay
 in the upper level. The library accepts no strategy of ours. So a replica estimates the large rows below tombstones, and rewrites its tree when they are half of it.

@@ -16,11 +16,11 @@ use crate::state::tables::{TRASH, TRASH_ACCOUNTS, TRASH_QUEUES};
 type Result<T> = std::result::Result<T, StoreError>;
 
 const QUEUE_PAGE_SIZE: usize = 256;
-pub(crate) const ENTRY_BYTES: u64 = 2048;
+pub(crate) const ENTRY_BYTES: u64 = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Resource {
-    /// The metadata's disks. A file counts as 1 for each started [`ENTRY_BYTES`] of its rows.
+    /// The metadata's disks. A file counts as 1 for each whole [`ENTRY_BYTES`] of its rows, and as at least 1.
     Entries,
     /// The bytes on the pool's targets, with every copy counted.
     Pool(Option<String>),

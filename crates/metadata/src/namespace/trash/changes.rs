@@ -27,8 +27,6 @@ use crate::state::tables::{
     TRASH_RETENTION, update_counters,
 };
 
-/// Estimates the keys, the indexes and the queues of a file in the trash.
-const FIXED_METADATA_BYTES: u64 = 512;
 /// Estimates the key of an extended attribute, and the index rows of an object's replicas.
 const ROW_OVERHEAD_BYTES: u64 = 32;
 
@@ -72,11 +70,10 @@ fn count_entries(view: &dyn View, record: &TrashRecord, inode: &Inode) -> Result
     }
     let file_record = if inode.is_regular() { FILES.get_row(view, &inode.file)? } else { None };
     let object_count = file_record.as_ref().map_or(0, |file_record| file_record.objects.len() as u64);
-    let bytes = FIXED_METADATA_BYTES
-        + encode_value(&(record, inode, file_record)).len() as u64
+    let bytes = encode_value(&(record, inode, file_record)).len() as u64
         + u64::from(inode.extended_attribute_bytes)
         + (object_count + u64::from(inode.extended_attribute_count)) * ROW_OVERHEAD_BYTES;
-    Ok(bytes.div_ceil(ENTRY_BYTES))
+    Ok((bytes / ENTRY_BYTES).max(1))
 }
 
 /// Moves `inode` into its record, and starts its retention.

@@ -210,30 +210,32 @@ async fn a_file_that_is_removed_in_an_outage_is_charged_its_size() {
 async fn removed_attributes_leave_the_trash_before_they_fill_the_metadata_disk() {
     let (setup, shared) = start_setup().await;
     let client = &setup.client;
-    setup.cluster.consensus.set_free_bytes(0, 1024 * MIB);
     remove_new_file(&setup, BOB, "thesis", 1).await;
-    // Each takes 122 KiB of the trash's share.
-    for _ in 0..400 {
-        let file =
-            client.create_path(ALICE, "/shared/temporary", 0o700, NewFile::Directory).await.unwrap().file;
-        for name in [&b"user.first"[..], b"user.second"] {
-            let change = ExtendedAttributeChange::Set(create_data(1, 60 << 10));
-            client.set_extended_attribute(ALICE, file, name, change).await.unwrap();
-        }
-        client.remove_path(ALICE, "/shared/temporary").await.unwrap();
-    }
-    // A replica without any free space gains nothing from an eviction.
-    for (free_mib, expected_count) in [(1024, 400), (0, 400), (160, 335), (64, 268)] {
+    // Each removal takes 120 KiB. Less free space evicts nothing by itself, and permits 32 MiB more.
+    for (free_mib, removal_count, expected_count) in
+        [(1024, 400, 400), (0, 0, 400), (64, 0, 400), (64, 400, 673)]
+    {
         setup.cluster.consensus.set_free_bytes(0, free_mib * MIB);
-        sleep_seconds(3).await;
-        let query = TrashQuery::default();
-        let (mut page, mut entry_count) = (client.list_trash(ALICE, shared, query).await.unwrap(), 0);
-        while let Some(after) = page.next {
-            entry_count += page.entries.len();
-            page =
-                client.list_trash(ALICE, shared, TrashQuery { after: Some(after), ..query }).await.unwrap();
+        for _ in 0..removal_count {
+            let file =
+                client.create_path(ALICE, "/shared/temporary", 0o700, NewFile::Directory).await.unwrap().file;
+            for name in [&b"user.first"[..], b"user.second"] {
+                let change = ExtendedAttributeChange::Set(create_data(1, 60 << 10));
+                client.set_extended_attribute(ALICE, file, name, change).await.unwrap();
+            }
+            client.remove_path(ALICE, "/shared/temporary").await.unwrap();
         }
-        assert_eq!(entry_count + page.entries.len(), expected_count, "with {free_mib} MiB free");
+        sleep_seconds(3).await;
+        let (mut query, mut file_count) = (TrashQuery::default(), 0);
+        loop {
+            let page = client.list_trash(ALICE, shared, query).await.unwrap();
+            (query.after, file_count) = (page.next, file_count + page.entries.len());
+            if query.after.is_none() {
+                break;
+            }
+        }
+        assert_eq!(file_count, expected_count, "with {free_mib} MiB free");
     }
-    assert_eq!(list_names(client, BOB, shared).await, ["thesis"]);
+    let page = client.list_trash(BOB, shared, TrashQuery::default()).await.unwrap();
+    assert_eq!(page.entries.len(), 1);
 }
