@@ -40,7 +40,18 @@ a wait would be worse than the excess.
 | Every punch needs space | A program could not free space by punching. |
 | Only one that frees no data | A punch across stripes would fail on the object that has a hole there. |
 | A second threshold in the reserve | A backup's acknowledgement has one bit for its space. |
-| An allowance for each full target | Chosen. It returns when the target has space again, which useful punches achieve. 4,096 punches take about 1 MiB for each server. |
+| An allowance for each full target | 4,096 punches take about 1 MiB for each server. Useful punches were expected to renew it, but [small ones do not](bugs/full_target_refuses_freeing_punch.md). |
+| The allowance, and beyond it only punches that free data | Chosen. |
+
+## Cost on the write path
+
+16 writers on two mounts wrote one strided file to four servers on tmpfs, and another mount verified it. All shared four CPUs of a machine with a load above 100. The builds
+alternated, and the difference is below the noise.
+
+| Record | Before, MiB/s | After, MiB/s |
+|---|---|---|
+| 1 MiB | 257, 508, 516, 464 | 485, 510, 463, 418 |
+| 47,008 bytes | 197, 127, 168, 155 | 122, 175, 208, 175 |
 
 ## The start
 

@@ -60,7 +60,7 @@ pub struct MutationRequest {
     pub deadline: ServerClock,
     /// The operation adds data beyond the target's growth budget, so it is refused unless it is a duplicate.
     pub exceeds_budget: bool,
-    /// A punch adds index rows, so it needs space like a write once a full member has taken many.
+    /// A punch adds index rows, so one that frees nothing needs space once a full member has taken many.
     pub exceeds_punch_allowance: bool,
     /// See [`stripefs_protocol::storage::Mutate::prior_sequence`].
     pub prior_sequence: Option<Sequence>,

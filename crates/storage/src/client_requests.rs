@@ -183,7 +183,7 @@ impl Target {
                 let mut kind = match (kind, check) {
                     (RequestKind::Mutate(mut mutation), Some(check)) => {
                         return driver.target.node.runtime.spawn(async move {
-                            mutation.exceeds_budget = !check.admit_write().await;
+                            check.mark_mutation(&mut mutation).await;
                             target.pass_to_replica(access, RequestKind::Mutate(mutation), token, true);
                         });
                     }
@@ -243,8 +243,8 @@ impl Target {
                     driver.replica.record_refusal(mutation);
                     return respond_with_error(token.responder, error);
                 }
-                if let RequestKind::Mutate(mutation) = &mut kind {
-                    driver.apply_full_targets(mutation);
+                if matches!(kind, RequestKind::Mutate(_)) {
+                    driver.apply_full_targets();
                 }
                 let request = Request {
                     token,

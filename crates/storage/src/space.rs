@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 
 /// The controller does not announce the end of a repair that it abandons.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(5);
-/// A punch usually frees space, so a full target takes this many from each server. Their index rows take about 1 MiB.
+/// A full target takes this many punches from each server, whatever they free. Their index rows take about 1 MiB.
 const PUNCH_ALLOWANCE: u32 = 4096;
 
 /// What remains of the budgets of the last heartbeat reply. A charge succeeds unless its budget was exhausted before.

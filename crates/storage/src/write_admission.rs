@@ -18,6 +18,8 @@ use crate::driver::Driver;
 use crate::target::Target;
 
 const MAPPED_RANGES_PER_PAGE: usize = 256;
+/// Twice what the rows of a punch take in the index.
+const MIN_FREED_BYTES: u64 = 512;
 /// A write does not need its object's backing, so it counts as an overwrite if that is not mapped in this time.
 const BACKING_MAP_TIMEOUT: Duration = Duration::from_millis(250);
 /// A client that is refused after this time tries again.
@@ -56,12 +58,10 @@ fn compute_coded_charge(length: u64, data_count: u8, fragment_count: usize) -> u
 }
 
 impl Driver {
-    /// Applies what the server knows about full targets to this primary, and to the `mutation` that it gets next.
-    pub fn apply_full_targets(&mut self, mutation: &mut MutationRequest) {
+    /// Applies what the server knows about full targets to this primary.
+    pub fn apply_full_targets(&mut self) {
         let full_targets = &self.target.node.full_targets;
         self.replica.mark_full_members(|target| full_targets.contains(target));
-        mutation.exceeds_punch_allowance = matches!(mutation.operation, Operation::Punch { .. })
-            && !full_targets.charge_punch(&self.replica.get_state().write_set);
     }
 
     /// Charges the data of `operation`. Returns `None` if it is admitted.
@@ -75,6 +75,9 @@ impl Driver {
             Operation::WriteReference { offset, slice, .. } => {
                 (Some(*offset), slice.get_length(), slice.reference.data_count, &[][..])
             }
+            Operation::Punch { range } if !self.target.node.full_targets.charge_punch(members) => {
+                (Some(range.start), range.end.saturating_sub(range.start), 1, members)
+            }
             // An overflow completes an append that was charged already.
             _ => return None,
         };
@@ -84,7 +87,8 @@ impl Driver {
             }
             _ => length,
         };
-        (!self.target.budgets.charge_growth(growth_bytes, members)).then(|| WriteCheck {
+        let is_punch = matches!(operation, Operation::Punch { .. });
+        (is_punch || !self.target.budgets.charge_growth(growth_bytes, members)).then(|| WriteCheck {
             growth_bytes,
             target: self.target.clone(),
             replica: self.id,
@@ -106,8 +110,35 @@ impl Driver {
 }
 
 impl WriteCheck {
+    /// Marks `mutation`, for which this check was created, if it must wait for space or be refused.
+    pub async fn mark_mutation(self, mutation: &mut MutationRequest) {
+        match &mutation.operation {
+            Operation::Punch { range } => {
+                mutation.exceeds_punch_allowance = !self.frees_space(range.clone()).await
+            }
+            _ => mutation.exceeds_budget = !self.admit_write().await,
+        }
+    }
+
+    /// Returns whether a punch of `range` frees more than its index rows take.
+    async fn frees_space(&self, mut range: Range<u64>) -> bool {
+        let (replica, mut freed_bytes) = (self.replica, 0);
+        while !range.is_empty() && freed_bytes < MIN_FREED_BYTES {
+            let requested = range.clone();
+            let page = self
+                .target
+                .read_store(move |store| store.map_range(replica, requested, MAPPED_RANGES_PER_PAGE));
+            let Ok((runs, end)) = page.await else { return false };
+            let parts =
+                runs.iter().filter(|run| !run.is_tombstone).map(|run| intersect_ranges(&run.range, &range));
+            freed_bytes += parts.map(|part| part.end.saturating_sub(part.start)).sum::<u64>();
+            range.start = end;
+        }
+        freed_bytes >= MIN_FREED_BYTES
+    }
+
     /// Returns false if the write must be refused. An overwrite never is, since a repack returns what it adds.
-    pub async fn admit_write(self) -> bool {
+    async fn admit_write(self) -> bool {
         let (budgets, runtime) = (&self.target.budgets, &self.target.node.runtime);
         let effect = match self.range.clone() {
             Some(range) => self.find_effect(range).await.unwrap_or(SpaceEffect::Growth),

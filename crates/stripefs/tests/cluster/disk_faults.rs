@@ -15,6 +15,9 @@ pub fn corrupt_pattern(cluster: &TestCluster, server_index: usize, pattern: &[u8
     let target = cluster.get_data_directory(NodeName::for_storage(server_index)).join("0");
     let mut occurrence_count = 0;
     for path in fs::read_dir(target).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.ends_with("start-reserve") {
+            continue;
+        }
         let Ok(content) = fs::read(&path) else { continue };
         for (offset, _) in content.windows(pattern.len()).enumerate().filter(|(_, window)| *window == pattern)
         {

@@ -42,6 +42,11 @@ async fn a_full_target_refuses_punches_that_free_no_space_until_it_has_space_aga
     assert_eq!(error.get_errno(), libc::ENOSPC, "{error}");
     assert!(punch_count >= 4096, "{punch_count}");
 
+    // The target stays full after a punch that frees data.
+    setup.set_capacities([2, 256]).await;
+    file.punch_hole(MIB..MIB + 4096).await.unwrap();
+    assert_eq!(file.punch_hole(MIB..MIB + 4096).await.unwrap_err().get_errno(), libc::ENOSPC);
+
     setup.set_capacities([8, 256]).await;
     file.punch_hole(0..1).await.unwrap();
 }
