@@ -51,6 +51,59 @@ One release build with the first two changes and the pause switched on and off, 
 | `drain-mpi` | 953, 897, 788 | 872, 783, 879 |
 | `drain-small-wide` | 350, 415, 418 | 444, 393, 386 |
 
+## Shares that follow the wait
+
+**Measured, but not in the product.** The first two changes below are worth finishing. They were ready too late for an independent test, and have not run in the simulator or beside 0.5.0.
+Each comparison is one release build with switches, on four CPUs that two clusters shared. The queue age is how long a client's oldest write has waited for its codeword's credit.
+
+### Link windows that grow with the queue age
+
+Both byte targets of a client's transfers are multiplied by (queue age / 2 s)³, within 1 and 4. One run each:
+
+| Fault | Slowest mount: off | On | Slowest write (s): off | On | Slowest append (s): off | On |
+|---|--:|--:|--:|--:|--:|--:|
+| None | 90% | 90% | 3.8 | 3.1 | 2.1 | 2.1 |
+| An empty disk | 82% | 97% | 3.9 | 3.9 | 2.2 | 2.1 |
+| A server is cut off one way | 89% | 93% | 4.3 | 3.9 | 2.8 | 3.1 |
+| A delayed server | 56% | 95% | 4.3 | 3.7 | 2.3 | 3.6 |
+| A wrong MTU | 75% | 97% | 5.5 | **5.6** | 3.9 | 3.6 |
+
+**Wrong guess:** that unequal shares were the common cause of the stalls. This equalizes the mounts, but alone it fixes no known issue. A wrong MTU still needs two detections in a row,
+and appends beside a lossy leader took 5.4 s against 5.8 s. Beside migrations, (queue age / 1.5 s)² left writes at 5.5 to 7.6 s, and its deeper network queues raised appends from 1.5 to 2.3 s to 2.2 to 3.7 s.
+
+### Background work that yields
+
+From a queue age of 2 s, a client adds that age to its fragments, as a second trailer after the job's. For the next second, a saturated server gives each background class
+the weight 1 in place of 2 to 16. The slowest write in seconds, in consecutive phases of `--migrate`:
+
+| Build | No fault | Paused server | After its return | Paused server | After its return |
+|---|--:|--:|--:|--:|--:|
+| Both changes off | 4.7 | 5.6 | 7.2 | 6.1 | 7.7 |
+| The windows alone, in an earlier build | 3.8 | 5.8 | 4.8 | 7.7 | 4.3 |
+| Both on | 4.0 | **5.0** | 3.9 | **5.1** | 3.6 |
+
+With an empty disk, both changes and the new connections below gave 3.5 and 3.6 s, at 50 and 51 MiB/s against 46. The rebuild's own time was not measured. Its share falls from 50% to 6% while a client is behind.
+
+**Wrong guess:** that the copies took the third of the rate that `--migrate` costs. The servers' counters show about 10% for them. Most of the loss is the layout: after a restripe, six of the eight
+servers take fragments, and during a migration only four were saturated. With one more paused, 34 MiB/s serve the 128 MiB in flight in 3.8 s, before any detection.
+
+The cost of both, alternately, with every byte verified. The tmpfs runs stayed near or below a queue age of 2 s, on a busy machine.
+
+| Case | Off | On |
+|---|--:|--:|
+| `drain-mpi`, 2 GiB on tmpfs: MiB/s | 465, 448, 410 | 628, 405, 498 |
+| Its drain (s) | 1.9, 1.7, 1.9 | 2.9, 2.0, 3.1 |
+| `drain-1m`, 1 GiB on modelled disks of 40 MB/s: MiB/s | 130, 125 | 129, 127 |
+| Its slowest write (s) | 5.7, 5.6 | 6.2, 5.9 |
+
+### New connections for a delayed client
+
+Larger windows do not help that client: with factors of up to 8 and 16, it got 30 to 45% and writes of 6.7 to 10.3 s. `ss -ti` shows why. BBR keeps its lowest round trip of 0.05 to 1 ms for up to
+10 s after the path has changed to 120 ms, so the congestion windows of some connections fall to 28 to 60 packets. Reno gave 34 and 47%, and was not traced.
+
+So the client opened new data connections, and measured its base times again, when the lowest network time of 0.4 s exceeded twice the earlier one by 60 ms. That gave 55 to 81% and writes of 4.7, 5.1, 6.3 and 6.1 s.
+Spreading the fragments over four new connections gave 9.7 and 8.4 s. The rule also fired up to six times in two faults, and an overload could make thousands of clients reconnect at once. It was dropped.
+
 ## Open
 
 [guarantees.md](../docs/user/guarantees.md#measured-stalls) has three runs of each fault.
