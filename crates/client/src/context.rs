@@ -100,7 +100,7 @@ impl Context {
         let (id, meter) = (ClientId(runtime.get_random()), Arc::<Meter>::default());
         meter.jobs.set_client(id);
         let tracer = Arc::new(CallTracer::new(runtime.clone(), transport.clone()));
-        let transport = Arc::new(JobTransport { inner: transport, meter: meter.clone(), client: id });
+        let transport = Arc::new(JobTransport { inner: transport, meter: meter.clone() });
         let transport: Arc<dyn Transport> = Arc::new(TracedTransport(transport));
         Self {
             tracer,

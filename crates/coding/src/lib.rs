@@ -85,7 +85,6 @@ impl ShardAccess<'_> {
             lane,
             flow: Flow::new(self.priority.map_or(Class::Application, Class::from), file),
             reply_size,
-            queue_age: Duration::ZERO,
         }
     }
 }

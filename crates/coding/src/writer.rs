@@ -531,7 +531,6 @@ impl ShardClient {
         let mut options = access.describe_transfer(location.target, 0);
         // A flow of its own keeps a repetition from waiting for the link a second time.
         options.flow.client = u64::from(is_repeated);
-        options.queue_age = self.credits.get_queue_age();
         let reply = self.transport.transfer_data(location.address, options, call);
         let (reply, shard) = (transfer.track_reply(reply), route.shard);
         let (loads, runtime) = (self.loads.clone(), self.runtime.clone());

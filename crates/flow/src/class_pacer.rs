@@ -2,7 +2,6 @@
 //!
 //! The applications' bytes are the clock. While the resource is saturated, each of them lets a background class pass
 //! the ratio of their weights. That allowance doubles with each measurement without saturation, until it has no limit.
-//! While a client's writes wait for long, all background classes have the lowest weight.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -11,7 +10,7 @@ use parking_lot::Mutex;
 use stripefs_layout::BootTime;
 use stripefs_runtime::Runtime;
 
-use crate::{Class, TARGET_QUEUE_AGE};
+use crate::Class;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Without a measurement for this long, nothing waits.
@@ -26,8 +25,6 @@ struct State {
     /// The multiple of its share that each class may use.
     share_factor: u64,
     limit_end_time: BootTime,
-    /// Until then, a client counts as exceeding [`TARGET_QUEUE_AGE`].
-    backlog_end_time: BootTime,
     /// By class, the value of `application_bytes` at which its next transfer may pass.
     next_starts: [u64; Class::COUNT],
     /// At the last measurement.
@@ -49,7 +46,6 @@ impl ClassPacer {
         let state = State {
             share_factor: UNLIMITED_FACTOR,
             limit_end_time: BootTime::default(),
-            backlog_end_time: BootTime::default(),
             next_starts: [0; Class::COUNT],
             measured_application_bytes: 0,
             background_bytes: 0,
@@ -82,13 +78,6 @@ impl ClassPacer {
         }
     }
 
-    /// `queue_age` is a client's [`crate::SendCredits::get_queue_age`].
-    pub fn record_queue_age(&self, queue_age: Duration) {
-        if queue_age >= TARGET_QUEUE_AGE {
-            self.state.lock().backlog_end_time = self.runtime.get_boot_time() + MEASUREMENT_LIFETIME;
-        }
-    }
-
     /// Counts `size` bytes and returns true, unless they need [`Self::wait_for_share`].
     pub fn try_pass_bytes(&self, class: Class, size: u64) -> bool {
         if !class.is_background() {
@@ -110,10 +99,9 @@ impl ClassPacer {
                 let mut state = self.state.lock();
                 let start = state.next_starts[class as usize].max(arrival_bytes);
                 let is_due = start <= self.application_bytes.load(Ordering::Relaxed);
-                let now = self.runtime.get_boot_time();
-                if is_due || now >= state.limit_end_time {
-                    let weight = if now < state.backlog_end_time { Class::Scrub } else { class }.get_weight();
-                    let cost = size * Class::Application.get_weight() / (weight * state.share_factor);
+                if is_due || self.runtime.get_boot_time() >= state.limit_end_time {
+                    let cost =
+                        size * Class::Application.get_weight() / (class.get_weight() * state.share_factor);
                     state.next_starts[class as usize] = if is_due { start + cost } else { 0 };
                     state.background_bytes += size;
                     return;
@@ -139,12 +127,7 @@ mod tests {
     const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(250);
 
     /// Returns the shares of a FIFO link's capacity that the applications and `class` get. `class` has 60 senders.
-    async fn measure_shares(
-        class: Class,
-        application_count: usize,
-        application_pause: Duration,
-        queue_age: Duration,
-    ) -> [f64; 2] {
+    async fn measure_shares(class: Class, application_count: usize, application_pause: Duration) -> [f64; 2] {
         let pacer = Arc::new(ClassPacer::new(Runtime::new(VirtualEnvironment::new())));
         let (link, counts) = (Arc::new(tokio::sync::Mutex::new(())), Arc::new(Mutex::new([0; 2])));
         let mut senders = tokio::task::JoinSet::new();
@@ -174,7 +157,6 @@ mod tests {
             sleep(MEASUREMENT_INTERVAL).await;
             let probe_time = Instant::now();
             drop(link.lock().await);
-            pacer.record_queue_age(queue_age);
             pacer.record_saturation(probe_time.elapsed() > 5 * SERVICE_TIME);
         }
         let counts = *counts.lock();
@@ -184,7 +166,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_class_with_many_senders_gets_only_its_share_of_a_saturated_link() {
         for (class, expected) in [(Class::Rebalance, 0.11), (Class::Drain, 0.33), (Class::Repair, 0.5)] {
-            let shares = measure_shares(class, 8, Duration::ZERO, TARGET_QUEUE_AGE / 2).await;
+            let shares = measure_shares(class, 8, Duration::ZERO).await;
             assert!(
                 (shares[1] - expected).abs() < 0.02 && shares[0] + shares[1] > 0.98,
                 "{class:?}: {shares:?}"
@@ -193,23 +175,10 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn background_work_yields_to_writes_that_wait_for_long() {
-        for class in [Class::Rebalance, Class::Drain, Class::Repair] {
-            let shares = measure_shares(class, 8, Duration::ZERO, TARGET_QUEUE_AGE).await;
-            assert!(shares[0] > 0.92 && shares[1] > 0.04, "{class:?}: {shares:?}");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
     async fn a_class_gets_most_of_what_the_applications_leave() {
         for (application_count, pause_ms, min_total) in [(0, 0, 0.98), (1, 100, 0.98), (8, 80, 0.7)] {
-            let shares = measure_shares(
-                Class::Rebalance,
-                application_count,
-                Duration::from_millis(pause_ms),
-                Duration::ZERO,
-            )
-            .await;
+            let shares =
+                measure_shares(Class::Rebalance, application_count, Duration::from_millis(pause_ms)).await;
             assert!(shares[0] + shares[1] > min_total, "{application_count} applications: {shares:?}");
         }
     }

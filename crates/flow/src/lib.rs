@@ -25,7 +25,7 @@ pub use credit_pool::{Credit, CreditPool, PoolUsage};
 pub use fair_queue::FairQueue;
 pub use link_credits::{LinkCredit, LinkCredits};
 pub use rounds::Rounds;
-pub use send_credits::{SendCredit, SendCredits, TARGET_QUEUE_AGE};
+pub use send_credits::{SendCredit, SendCredits};
 pub use speed::{
     BacklogThreshold, PauseHistory, Slowdown, SpeedMeter, compute_reference_rate, convert_latency,
     find_slowdown,

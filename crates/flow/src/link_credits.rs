@@ -14,7 +14,7 @@ use stripefs_runtime::Runtime;
 
 use crate::base_probe::BaseProbe;
 use crate::credit_pool::Sample;
-use crate::{Credit, CreditPool, Flow, MAX_SMALL_BYTES, TARGET_QUEUE_AGE, Window};
+use crate::{Credit, CreditPool, Flow, MAX_SMALL_BYTES, Window};
 
 /// What a window may keep queued in the network: the bytes that pass in `delay`, and `size` more.
 #[derive(Clone, Copy)]
@@ -36,9 +36,6 @@ const TOTAL_TARGET: QueueTarget =
 /// queue, so the target delay rises by [`LONG_PATH_FACTOR`] times the excess.
 const MAX_SHORT_PATH_TIME: Duration = Duration::from_millis(50);
 const LONG_PATH_FACTOR: u32 = 3;
-/// A node's rate follows its target sizes. Beyond [`TARGET_QUEUE_AGE`] they grow with the cube of its writes' wait, so that it
-/// catches up with the others. This bounds the network's queues if all nodes wait.
-const MAX_SIZE_FACTOR: f64 = 4.0;
 const INITIAL_WINDOW_BYTES: u64 = 2 * MIB;
 /// A queue counts as empty below the target delay divided by this.
 const EMPTY_QUEUE_DIVISOR: u32 = 4;
@@ -114,7 +111,7 @@ struct PathCredit {
 }
 
 impl PathCredit {
-    fn complete_transfer(self, network_time: Duration, duration: Duration, size_factor: f64) {
+    fn complete_transfer(self, network_time: Duration, duration: Duration) {
         let (Sample { size, in_flight_bytes }, target) = (self.sample, self.path.target);
         let mut timing = self.path.timing.lock();
         let duration = duration.min(timing.get_credit_lifetime());
@@ -134,7 +131,7 @@ impl PathCredit {
             MAX_GROWTH_FACTOR
         } else {
             (duration.saturating_sub(delay) + target_delay).div_duration_f64(duration.max(delay))
-                + size_factor * target.size as f64 / in_flight_bytes as f64
+                + target.size as f64 / in_flight_bytes as f64
         };
         self.path.pool.record_sample(self.sample, target.delay.div_f64(factor.min(MAX_GROWTH_FACTOR)));
     }
@@ -156,15 +153,12 @@ impl LinkCredit {
         }
     }
 
-    /// `network_time` is that of the request and its reply together. `queue_age` is from [`crate::SendCredits::get_queue_age`].
-    pub fn complete_transfer(self, network_time: Duration, queue_age: Duration) {
+    /// `network_time` is that of the request and its reply together.
+    pub fn complete_transfer(self, network_time: Duration) {
         let (now, [_, total]) = (self.runtime.get_boot_time(), &self.credits);
         total.path.timing.lock().probe_base_time(network_time, now);
         let duration = now - self.start_time;
-        let size_factor = queue_age.div_duration_f64(TARGET_QUEUE_AGE).powi(3).clamp(1.0, MAX_SIZE_FACTOR);
-        self.credits
-            .into_iter()
-            .for_each(|credit| credit.complete_transfer(network_time, duration, size_factor));
+        self.credits.into_iter().for_each(|credit| credit.complete_transfer(network_time, duration));
     }
 }
 
@@ -247,7 +241,7 @@ mod tests {
         delays: Vec<Duration>,
     }
 
-    async fn send_data(link: &Mutex<Link>, port: u16, mut credit: LinkCredit, queue_age: Duration) {
+    async fn send_data(link: &Mutex<Link>, port: u16, mut credit: LinkCredit) {
         let (Conditions { rate, size, round_trip, server_time, stalled_port }, now) =
             (link.lock().conditions, Instant::now());
         let end_time = {
@@ -265,7 +259,7 @@ mod tests {
             }
         }
         link.lock().served_bytes += size;
-        credit.complete_transfer(end_time - now, queue_age);
+        credit.complete_transfer(end_time - now);
     }
 
     /// Returns the link's utilization and the 90th percentile of its queueing delay, from 7 s after the change.
@@ -281,7 +275,7 @@ mod tests {
                 loop {
                     let (sender, receiver) = tokio::sync::oneshot::channel();
                     credits.admit_transfer(address, flow, before.size, |credit| drop(sender.send(credit)));
-                    send_data(&link, port, receiver.await.unwrap(), Duration::ZERO).await;
+                    send_data(&link, port, receiver.await.unwrap()).await;
                 }
             });
         }
@@ -313,14 +307,14 @@ mod tests {
         }
     }
 
-    /// Returns each client's number of transfers in 10 s. The servers' links can carry 7,680.
-    async fn count_transfers<const N: usize>(queue_ages: [Duration; N]) -> [u64; N] {
+    #[tokio::test(start_paused = true)]
+    async fn clients_that_start_in_turn_get_similar_parts_of_saturated_servers() {
         let conditions = Conditions { rate: 12 * MIB, size: 128 * KIB, ..SLOW_LINK };
         let create_link =
             || Link { conditions, idle_time: Instant::now(), served_bytes: 0, delays: Vec::new() };
         let links = Arc::new([(); 8].map(|()| Mutex::new(create_link())));
-        let (counts, mut senders) = (Arc::new(Mutex::new([0; N])), tokio::task::JoinSet::new());
-        for (client, queue_age) in queue_ages.into_iter().enumerate() {
+        let (counts, mut senders) = (Arc::new(Mutex::new([0; 6])), tokio::task::JoinSet::new());
+        for client in 0..6 {
             let credits = Arc::new(LinkCredits::new(Runtime::new(VirtualEnvironment::new())));
             for port in (0..8).cycle().take(384) {
                 let (credits, links, counts) = (credits.clone(), links.clone(), counts.clone());
@@ -331,7 +325,7 @@ mod tests {
                         credits.admit_transfer(address, flow, conditions.size, |credit| {
                             drop(sender.send(credit))
                         });
-                        send_data(&links[usize::from(port)], port, receiver.await.unwrap(), queue_age).await;
+                        send_data(&links[usize::from(port)], port, receiver.await.unwrap()).await;
                         counts.lock()[client] += 1;
                     }
                 });
@@ -339,23 +333,9 @@ mod tests {
             sleep(Duration::from_secs(1)).await;
         }
         sleep(Duration::from_secs(4)).await;
-        *counts.lock() = [0; N];
+        *counts.lock() = [0; 6];
         sleep(Duration::from_secs(10)).await;
-        *counts.lock()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_client_whose_writes_wait_for_long_gets_a_larger_part() {
-        let counts = count_transfers([0, 2, 2, 3].map(Duration::from_secs)).await;
-        assert!(
-            counts[..3].iter().all(|count| (2 * count..5 * count).contains(&counts[3])),
-            "counts = {counts:?}"
-        );
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn clients_that_start_in_turn_get_similar_parts_of_saturated_servers() {
-        let mut counts = count_transfers([Duration::ZERO; 6]).await;
+        let mut counts = *counts.lock();
         counts.sort();
         assert!(
             2 * counts[0] > counts[5] && counts.iter().sum::<u64>() > 7680 * 9 / 10,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefs_layout::{BootTime, MIB};
+use stripefs_layout::MIB;
 use stripefs_runtime::Runtime;
 
 use crate::{Credit, CreditPool, Flow, PoolUsage, Window};
@@ -29,12 +29,6 @@ const TOTAL_WINDOW: Window = Window {
 /// How long a codeword's fragments should wait for their links. They are bound to their shards by then, so the rest of the
 /// backlog waits before that choice, in order of arrival. See `journal/fault-stalls.md`.
 const TARGET_LINK_WAIT: Duration = Duration::from_millis(200);
-
-/// A longer wait for credit leaves a write too little of its 5 s for a fault. Its node then gets a larger share of saturated
-/// links, and background work a smaller one. See `journal/fault-stalls.md`.
-pub const TARGET_QUEUE_AGE: Duration = Duration::from_secs(2);
-/// Finding the oldest request takes a pass over the queue, so the result is reused for this long.
-const QUEUE_AGE_TTL: Duration = Duration::from_millis(50);
 
 struct Server {
     pool: Arc<CreditPool>,
@@ -60,8 +54,6 @@ pub struct SendCredits {
     runtime: Runtime,
     servers: Mutex<FxHashMap<SocketAddr, Arc<Server>>>,
     total: Arc<CreditPool>,
-    /// With its expiry time.
-    queue_age: Mutex<(Duration, BootTime)>,
     resent_bytes: AtomicU64,
     hedge_count: AtomicU64,
 }
@@ -85,7 +77,6 @@ impl SendCredits {
             runtime,
             servers: Mutex::default(),
             total,
-            queue_age: Mutex::default(),
             resent_bytes: AtomicU64::new(0),
             hedge_count: AtomicU64::new(0),
         }
@@ -128,15 +119,6 @@ impl SendCredits {
         );
     }
 
-    /// Returns how long the oldest write has waited for the window of all servers.
-    pub fn get_queue_age(&self) -> Duration {
-        let (now, mut cached) = (self.runtime.get_boot_time(), self.queue_age.lock());
-        if now >= cached.1 {
-            *cached = (self.total.get_usage().queue_age, now + QUEUE_AGE_TTL);
-        }
-        cached.0
-    }
-
     /// Counts file data that is sent a second time.
     pub fn record_resend(&self, size: u64) {
         self.resent_bytes.fetch_add(size, Ordering::Relaxed);
@@ -168,7 +150,6 @@ impl SendCredits {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use stripefs_runtime::VirtualEnvironment;
     use tokio::time::{Instant, sleep, sleep_until};
 
@@ -199,20 +180,6 @@ mod tests {
         sleep(Duration::from_secs(5)).await;
         let waits = waits.lock();
         (*waits.iter().max().unwrap(), waits.len())
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn the_queue_age_is_that_of_the_oldest_waiting_write() {
-        let (credits, flow) =
-            (SendCredits::new(Runtime::new(VirtualEnvironment::new())), Flow::for_client(0, 0));
-        let credit = credits.acquire_codeword_credit(flow, TOTAL_WINDOW.size).await;
-        let mut waiter = Box::pin(credits.acquire_codeword_credit(flow, MIB));
-        assert!((&mut waiter).now_or_never().is_none());
-        sleep(TARGET_QUEUE_AGE).await;
-        assert_eq!(credits.get_queue_age(), TARGET_QUEUE_AGE);
-        drop(credit);
-        sleep(QUEUE_AGE_TTL).await;
-        assert_eq!(credits.get_queue_age(), Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]

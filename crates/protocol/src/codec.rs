@@ -27,15 +27,6 @@ thread_local! {
     static ATTACHMENTS: RefCell<Option<Vec<Bytes>>> = const { RefCell::new(None) };
 }
 
-fn take_trailer<T: DeserializeOwned>(bytes: &mut &[u8]) -> postcard::Result<Option<T>> {
-    if bytes.is_empty() {
-        return Ok(None);
-    }
-    let trailer;
-    (trailer, *bytes) = postcard::take_from_bytes(bytes)?;
-    Ok(Some(trailer))
-}
-
 impl Frame {
     pub fn encode<T: Serialize>(message: &T) -> Self {
         ATTACHMENTS.set(Some(Vec::new()));
@@ -54,13 +45,12 @@ impl Frame {
         self.decode_header(|header| postcard::from_bytes(header))
     }
 
-    /// Ignores any further trailers.
-    pub fn decode_with_trailers<T: DeserializeOwned, U: DeserializeOwned, V: DeserializeOwned>(
+    pub fn decode_with_trailer<T: DeserializeOwned, U: DeserializeOwned>(
         self,
-    ) -> Result<(T, Option<U>, Option<V>), DecodeError> {
+    ) -> Result<(T, Option<U>), DecodeError> {
         self.decode_header(|header| {
-            let (message, mut rest) = postcard::take_from_bytes(header)?;
-            Ok((message, take_trailer(&mut rest)?, take_trailer(&mut rest)?))
+            let (message, rest) = postcard::take_from_bytes(header)?;
+            Ok((message, (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?))
         })
     }
 
@@ -116,17 +106,6 @@ mod tests {
         assert_eq!(frame.clone().decode(), Ok(create_payloads()));
         frame.attachments = vec![frame.attachments.concat().into()];
         assert_eq!(frame.decode(), Ok(create_payloads()));
-    }
-
-    #[test]
-    fn trailers_are_optional_and_further_ones_are_ignored() {
-        let mut frame = Frame::encode(&1u8);
-        for (trailer, expected) in
-            [(2u8, (None, None)), (3, (Some(2u8), None)), (4, (Some(2), Some(3u8))), (5, (Some(2), Some(3)))]
-        {
-            assert_eq!(frame.clone().decode_with_trailers(), Ok((1u8, expected.0, expected.1)));
-            frame.append_trailer(&trailer);
-        }
     }
 
     #[test]

@@ -61,7 +61,6 @@ mod tests {
             .add_root::<StorageRequest>("storage request")
             .add_root::<Result<(), StorageError>>("storage reply");
         schema.add_root::<crate::metadata::JobShare>("trailer of a storage request");
-        schema.add_root::<std::time::Duration>("queue age after that trailer");
         schema.add_root::<PeerEnvelope>("message between replicas");
         for add_responses in [
             NamespaceRequest::add_responses,

@@ -32,8 +32,6 @@ pub struct Transfer {
     pub flow: Flow,
     /// The file data that the reply is expected to have.
     pub reply_size: u64,
-    /// How long this node's writes wait before they are sent. A long wait enlarges its share of a saturated link.
-    pub queue_age: Duration,
 }
 
 /// The parts of a call's duration that were not spent in the network.

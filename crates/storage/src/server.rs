@@ -291,15 +291,12 @@ impl Drop for StorageServer {
 impl Service for StorageServer {
     fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
         let size = count_attached_bytes(&request);
-        let (request, job, queue_age) = match request.decode_with_trailers() {
+        let (request, job) = match request.decode_with_trailer() {
             Ok(decoded) => decoded,
             Err(error) => {
                 return respond_with_error(responder, StorageError::InvalidRequest(error.to_string()));
             }
         };
-        if let Some(age) = queue_age {
-            self.node.link.pacer.record_queue_age(age);
-        }
         let get_flow = |file| Flow::for_client(peer.get_host_key(), file).with_job(job);
         let responder = match request {
             StorageRequest::Mutate(Mutate { access, .. }) | StorageRequest::Read(Read { access, .. }) => self

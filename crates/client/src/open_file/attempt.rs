@@ -2,7 +2,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use stripefs_flow::{Class, Flow, MAX_SMALL_BYTES, SendCredit};
 use stripefs_layout::{BootTime, Epoch, ObjectId};
@@ -71,8 +70,7 @@ impl OpenFile {
         call: C,
         on_delay: impl FnMut(),
     ) -> Result<C::Response, AttemptError> {
-        let flow = Flow::new(Class::Application, self.id.0);
-        let transfer = Transfer { lane, flow, reply_size, queue_age: Duration::ZERO };
+        let transfer = Transfer { lane, flow: Flow::new(Class::Application, self.id.0), reply_size };
         let reply = self.context.transport.transfer_data(target.route.primary.address, transfer, call);
         self.wait_for_primary(target, reply, on_delay).await.inspect(|_| target.server.record_reply())
     }

@@ -84,18 +84,18 @@ struct PendingReply {
     sender: oneshot::Sender<(Result<Frame, RpcError>, Option<u32>)>,
     /// The `send_time` of the request's packet.
     request_time: Arc<OnceLock<u32>>,
-    /// The connection holds it, because the caller may stop polling.
-    credit: Option<Box<(LinkCredit, Transfer)>>,
+    /// With the `reply_size` of its [`Transfer`]. The connection holds it, because the caller may stop polling.
+    credit: Option<Box<(LinkCredit, u64)>>,
 }
 
 impl PendingReply {
     /// `send_time` is that of the reply's packet.
     fn deliver_result(self, result: Result<Frame, RpcError>, send_time: u32) {
         // A refusal, or a read at the end of a file, says nothing about the link.
-        if let (Some((credit, transfer)), Ok(reply)) = (self.credit.map(|credit| *credit), &result)
-            && 2 * reply.get_size() as u64 >= transfer.reply_size
+        if let (Some((credit, reply_size)), Ok(reply)) = (self.credit.map(|credit| *credit), &result)
+            && 2 * reply.get_size() as u64 >= reply_size
         {
-            credit.complete_transfer(get_time_since(send_time), transfer.queue_age);
+            credit.complete_transfer(get_time_since(send_time));
         }
         _ = self.sender.send((result, Some(send_time)));
     }
@@ -185,7 +185,7 @@ impl TlsTransport {
             PendingReply { sender, request_time: request_time.clone(), credit: None },
         );
         let request_size = (request.get_size() - request.header.len()) as u64;
-        if let Some(transfer @ Transfer { flow, reply_size, .. }) = transfer
+        if let Some(Transfer { flow, reply_size, .. }) = transfer
             && request_size.max(reply_size) > MAX_SMALL_BYTES
         {
             let transport = Self(self.0.clone());
@@ -193,7 +193,7 @@ impl TlsTransport {
                 if reply_size > request_size { &self.0.receive_credits } else { &self.0.send_credits };
             credits.admit_transfer(address, flow, request_size.max(reply_size), move |credit| {
                 if !reply.sender.is_closed() {
-                    let reply = PendingReply { credit: Some(Box::new((credit, transfer))), ..reply };
+                    let reply = PendingReply { credit: Some(Box::new((credit, reply_size))), ..reply };
                     transport.queue_frame(address, lane, request, Some(reply)).outbox.start_writing();
                 }
             });

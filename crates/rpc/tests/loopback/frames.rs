@@ -114,12 +114,8 @@ async fn transfers_wait_for_credit_that_a_stalled_server_and_an_idle_caller_cann
     const TRANSFER_COUNT: usize = 8;
     let mut server = Server::start();
     let transport = server.create_transport();
-    let transfer = Transfer {
-        lane: Lane::Data(0),
-        flow: stripefs_flow::Flow::for_client(0, 0),
-        reply_size: 0,
-        queue_age: Duration::ZERO,
-    };
+    let transfer =
+        Transfer { lane: Lane::Data(0), flow: stripefs_flow::Flow::for_client(0, 0), reply_size: 0 };
     for (transfer, frame) in
         [(transfer, create_large_frame(1)), (Transfer { reply_size: 1 << 20, ..transfer }, Frame::default())]
     {
