@@ -11,7 +11,7 @@ use crate::capacity::RebuildCodes;
 use crate::cluster::{ClusterMap, Spread};
 use crate::hash::hash_pair;
 use crate::placement::{Candidates, Load, SEARCH_WIDTH};
-use crate::width::{WidthPolicy, compute_wide_shard_count};
+use crate::width::{MAX_SHARD_COUNT, WidthPolicy, compute_wide_shard_count};
 
 const NARROW_GEOMETRY: Geometry = Geometry { data_count: 4, parity_count: 1 };
 const WIDE_GEOMETRY: Geometry = Geometry { data_count: 8, parity_count: 2 };
@@ -27,6 +27,8 @@ const SINGLE_GROUP_LENGTH_FACTOR: u64 = 16;
 const EARLY_GROUP_DIVISOR: u64 = 4;
 /// A file that has several groups gets further ones only if they add this much, so that a few absent disks cause none.
 const MIN_GROWTH_PERCENT: usize = 25;
+/// A file gets at most this many times its usual groups in order to load its targets equally.
+const MAX_EVEN_GROUP_FACTOR: usize = 16;
 /// The writer count of a file that is shared, but needs no more than the default width.
 pub const SHARED_WRITER_COUNT: usize = 2;
 
@@ -236,14 +238,43 @@ pub fn plan_groups(
     plan_missing_groups(cluster, record, (file_size, data_bytes), SHARED_WRITER_COUNT, seed)
 }
 
+/// Like [`plan_groups`], with as many more and smaller shards as give each target the same number.
+pub(crate) fn plan_even_groups(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    sizes: (u64, u64),
+    seed: u64,
+) -> GroupPlan {
+    let target_count = cluster.get_spread(&record.get_placement()).target_count;
+    place_groups(cluster, record, sizes, SHARED_WRITER_COUNT, seed, |shard_count, usual_count| {
+        let max_count =
+            (usual_count * MAX_EVEN_GROUP_FACTOR).min(MAX_SHARD_COUNT / shard_count).max(usual_count);
+        (usual_count..max_count)
+            .find(|count| (count * shard_count).is_multiple_of(target_count))
+            .unwrap_or(max_count)
+    })
+}
+
 /// Places the groups that `record` lacks at `file_size`, of which a fill gives them `data_bytes`. They lack the spare if
 /// no failure domain is up for it. With still fewer domains there are none.
 pub(crate) fn plan_missing_groups(
     cluster: &ClusterMap,
     record: &FileRecord,
+    sizes: (u64, u64),
+    writer_count: usize,
+    seed: u64,
+) -> GroupPlan {
+    place_groups(cluster, record, sizes, writer_count, seed, |_, usual_count| usual_count)
+}
+
+/// `choose_group_count` gets the number of shards in a group, and the usual number of groups.
+fn place_groups(
+    cluster: &ClusterMap,
+    record: &FileRecord,
     (file_size, data_bytes): (u64, u64),
     writer_count: usize,
     seed: u64,
+    choose_group_count: impl FnOnce(usize, usize) -> usize,
 ) -> GroupPlan {
     let Some(geometry) = record.striping.geometry else { return GroupPlan::default() };
     let placement = record.get_placement();
@@ -264,7 +295,7 @@ pub(crate) fn plan_missing_groups(
         .unwrap_or_else(|| compute_spread(usize::MAX));
     let (shard_count, max_group_count) = choose_shape(record, geometry, spread, wide_count);
     let is_large = file_size > cluster.coding.get_single_group_length(record, writer_count);
-    let group_count = if is_large { max_group_count.max(1) } else { 1 };
+    let group_count = choose_group_count(shard_count, if is_large { max_group_count.max(1) } else { 1 });
     let shard_bytes = compute_coded_size(geometry, data_bytes) / (group_count * shard_count) as u64;
     let mut load = Load::default();
     for shard in record.list_open_groups().flat_map(|group| &group.shards) {

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use stripefs_controller_state::command::shard::GroupPlan;
 use stripefs_controller_state::record::rebalance::scale_bytes;
-use stripefs_controller_state::record::{FileRecord, GroupRecord, RepackCause, compute_coded_size};
+use stripefs_controller_state::record::{
+    FileRecord, GroupRecord, MigrationKind, RepackCause, compute_coded_size,
+};
 use stripefs_layout::{Geometry, Placement, TargetId};
 use stripefs_protocol::recode::BUCKET_COUNT;
 
 use crate::cluster::{ClusterMap, HeadroomUse};
-use crate::groups::{choose_replacement_geometry, plan_groups};
+use crate::groups::{choose_replacement_geometry, plan_even_groups, plan_groups};
 use crate::object_sizes::ObjectSizes;
 use crate::restripe::RestripeBlocker;
 use crate::shard_moves::lacks_domains;
@@ -29,13 +31,17 @@ pub fn needs_narrower_groups(cluster: &ClusterMap, record: &FileRecord) -> bool 
     lacks_domains(cluster, record, &Placement { servers: Vec::new(), ..record.get_placement() })
 }
 
-/// Returns whether the pool has regained the failure domains for a wider code than that of the running recode.
-pub fn can_widen_recode(cluster: &ClusterMap, record: &FileRecord) -> bool {
+/// Returns whether new groups would have more space than those of the running recode: its drain was cancelled, or the
+/// pool has regained the failure domains for a wider code.
+pub fn can_replace_recode(cluster: &ClusterMap, record: &FileRecord) -> bool {
+    let Some(recode) = record.get_recode() else { return false };
+    let is_cancelled = matches!(recode.intent.kind, MigrationKind::Repack { cause: RepackCause::Drain, .. })
+        && record.list_shards().all(|(_, shard)| !cluster.is_draining(shard.location.target));
     let get_data_count = |record: &FileRecord| record.striping.geometry.map(|geometry| geometry.data_count);
     let recoded = create_recoded_record(cluster, record);
-    record.get_recode().is_some()
-        && recoded.get_copy_count() == record.get_copy_count()
-        && get_data_count(&recoded) > get_data_count(record)
+    is_cancelled
+        || (recoded.get_copy_count() == record.get_copy_count()
+            && get_data_count(&recoded) > get_data_count(record))
 }
 
 /// Returns a record without objects that has the striping of `record`, and the code that suits its pool now.
@@ -80,7 +86,7 @@ pub fn plan_recode(
         _ => {
             !record.has_retired_groups()
                 || needs_narrower_groups(cluster, record)
-                || can_widen_recode(cluster, record)
+                || can_replace_recode(cluster, record)
         }
     };
     if !replaces_groups {
@@ -88,8 +94,7 @@ pub fn plan_recode(
     }
     let data_bytes =
         record.list_current_objects().map(|object| sizes.get_coded_bytes(record, object)).sum::<u64>();
-    let create_plan = |candidates: &ClusterMap| {
-        let groups = plan_groups(candidates, &recoded, size, data_bytes.max(1), seed);
+    let create_plan = |groups: GroupPlan| {
         let new_shards = (groups.geometry, &groups.groups.concat()[..]);
         let reservations = estimate_recode((record, sizes), record.list_groups(false), new_shards, (1, 1));
         let headroom_use = if is_urgent { HeadroomUse::OwnPools } else { HeadroomUse::Forbidden };
@@ -109,7 +114,7 @@ pub fn plan_recode(
             cluster.is_available(target) && !cluster.get_space(target).has_free_space(bytes)
         })
     };
-    let mut plan = create_plan(cluster);
+    let mut plan = create_plan(plan_groups(cluster, &recoded, size, data_bytes.max(1), seed));
     // A drain or a repair must proceed, if only with whole copies.
     if !is_urgent && !has_groups(&plan) {
         return Err(RestripeBlocker::Abort(
@@ -127,8 +132,12 @@ pub fn plan_recode(
         // One full target must not keep the file degraded, if its groups can do without their spare.
         let mut remaining = cluster.clone();
         remaining.exclude_target(target);
-        plan = create_plan(&remaining);
-        if !is_urgent || !has_groups(&plan) || find_full_target(&plan).is_some() {
+        plan = create_plan(plan_groups(&remaining, &recoded, size, data_bytes.max(1), seed));
+        let fits = |plan: &RecodePlan| has_groups(plan) && find_full_target(plan).is_none();
+        if is_urgent && !fits(&plan) {
+            plan = create_plan(plan_even_groups(cluster, &recoded, (size, data_bytes.max(1)), seed));
+        }
+        if !is_urgent || !fits(&plan) {
             let limit_bytes = cluster.get_space(target).get_copy_limit();
             let reason = format!(
                 "the new code needs {required_bytes} more bytes on target {target}, which has {limit_bytes}"
@@ -249,7 +258,7 @@ pub fn compute_round_space(
     }
     let mut use_counts = BTreeMap::<TargetId, u64>::new();
     groups.iter().flat_map(|group| &group.0).for_each(|&target| *use_counts.entry(target).or_default() += 1);
-    let compute_data_bytes = |get_extra_margin: &dyn Fn(&TargetSpace) -> u64| {
+    let list_group_bytes = |get_extra_margin: &dyn Fn(&TargetSpace) -> u64| {
         let get_free_bytes = |&target: &TargetId| {
             let space = cluster.get_space(target);
             let reserved_bytes =
@@ -257,7 +266,7 @@ pub fn compute_round_space(
             let kept_bytes =
                 reserved_bytes.saturating_add(space.get_margin_bytes() + get_extra_margin(&space));
             let free_bytes = space.usage.available_bytes.saturating_sub(kept_bytes);
-            if cluster.is_reachable(target) { free_bytes / use_counts[&target] } else { 0 }
+            if cluster.needs_repair(target) { 0 } else { free_bytes / use_counts[&target] }
         };
         let group_bytes = groups.iter().map(|(targets, fragment_count, data_count)| {
             let mut sizes = Vec::from_iter(targets.iter().map(get_free_bytes));
@@ -267,9 +276,18 @@ pub fn compute_round_space(
                 .get(sizes.len().saturating_sub(*fragment_count))
                 .map_or(0, |size| size.saturating_mul(*data_count))
         });
-        group_bytes.min().unwrap_or(0).saturating_mul(groups.len() as u64)
+        Vec::from_iter(group_bytes)
     };
-    let mut budget_bytes = compute_data_bytes(&TargetSpace::get_margin_bytes) / ROUND_DIVISOR;
+    let compute_equal_sum =
+        |sizes: Vec<u64>| sizes.iter().min().map_or(0, |size| size.saturating_mul(sizes.len() as u64));
+    let max_sizes = list_group_bytes(&|space| get_extra_margin(space, cause));
+    // A codeword goes to another group once one is full, whereas whole copies stay with their object.
+    let max_bytes = match record.list_open_groups().next() {
+        Some(_) => max_sizes.into_iter().fold(0, u64::saturating_add),
+        None => compute_equal_sum(max_sizes),
+    };
+    let mut budget_bytes =
+        compute_equal_sum(list_group_bytes(&TargetSpace::get_margin_bytes)) / ROUND_DIVISOR;
     if !matches!(cause, RepackCause::Drain | RepackCause::Repair) {
         // The shortest round may use the headroom, since overwrites in a full pool rely on a repack.
         let spare_bytes =
@@ -277,7 +295,7 @@ pub fn compute_round_space(
         let min_bytes = compute_min_round_bytes(cluster, record, record.striping.coded_bytes);
         budget_bytes = budget_bytes.min(min_bytes.max(spare_bytes.unwrap_or(0) / ROUND_DIVISOR));
     }
-    RoundSpace { budget_bytes, max_bytes: compute_data_bytes(&|space| get_extra_margin(space, cause)) }
+    RoundSpace { budget_bytes, max_bytes }
 }
 
 /// Returns what the open groups store for `data_bytes` until the old codewords of that data are freed.

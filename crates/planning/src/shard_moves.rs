@@ -31,6 +31,27 @@ pub fn lacks_domains(cluster: &ClusterMap, record: &FileRecord, placement: &Plac
     shard_count.is_some_and(|count| cluster.get_spread(placement).domain_count < count)
 }
 
+/// Returns whether an open shard must leave a failed or draining target, and is too large for each possible destination.
+pub fn has_oversized_shard(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    sizes: &ObjectSizes,
+    seed: u64,
+) -> bool {
+    let placement = record.get_placement();
+    let mut planner = None;
+    record.list_shards().any(|(group, shard)| {
+        let target = shard.location.target;
+        if !group.is_open() || !(cluster.needs_repair(target) || cluster.is_draining(target)) {
+            return false;
+        }
+        let planner =
+            planner.get_or_insert_with(|| ShardPlanner::new(cluster, record, sizes, &placement, seed));
+        planner.choose_destination(group, shard, |_, _| true);
+        planner.lacks_space
+    })
+}
+
 /// `plan_shard_repairs` replaces the destinations of the shards that already move.
 pub(crate) fn must_join_migration(
     cluster: &ClusterMap,
@@ -58,6 +79,8 @@ pub(crate) struct ShardPlanner<'a> {
     incoming_bytes: u64,
     /// A target was refused for space that running copies or deletions are about to release.
     awaits_space: bool,
+    /// A shard has found no destination, although one was refused only for its space.
+    lacks_space: bool,
 }
 
 impl<'a> ShardPlanner<'a> {
@@ -80,6 +103,7 @@ impl<'a> ShardPlanner<'a> {
             destinations,
             incoming_bytes: 0,
             awaits_space: false,
+            lacks_space: false,
         }
     }
 
@@ -95,7 +119,7 @@ impl<'a> ShardPlanner<'a> {
         peers.extend(group.shards.iter().filter_map(|other| self.destinations.get(&other.id)));
         let required_bytes = self.sizes.get_shard_bytes(self.record, group, shard);
         let candidates = Candidates::new(cluster, self.placement, 0, false);
-        let awaits_space = Cell::new(false);
+        let (awaits_space, lacks_space) = (Cell::new(false), Cell::new(false));
         let destination = candidates.choose_target(&peers, hash_pair(self.seed, shard.id.0), |target| {
             // Only an abort returns to the origin.
             let is_origin = shard.get_origin().is_some_and(|origin| origin.target == target);
@@ -107,10 +131,12 @@ impl<'a> ShardPlanner<'a> {
                 && (cluster.is_same_pool(current, target)
                     || cluster.has_spare_bytes(target, self.incoming_bytes.saturating_add(required_bytes)));
             awaits_space.set(awaits_space.get() || (!has_free_space && cluster.has_pending_release(target)));
+            lacks_space.set(lacks_space.get() || !has_free_space);
             let is_busy = cluster.busy_targets.contains_target(target);
             has_free_space.then(|| (!is_source, self.load.get_counts(cluster, target), is_busy))
         });
         self.awaits_space |= destination.is_none() && awaits_space.get();
+        self.lacks_space |= destination.is_none() && lacks_space.get();
         let destination = destination?;
         self.load.add_target(cluster, destination);
         self.load.reserve_space(destination, required_bytes);

@@ -1,4 +1,4 @@
-//! Frees failure domains for a file whose shards find none, or repacks it to fewer shards.
+//! Frees failure domains for a file whose shards find none, or repacks it to fewer or smaller shards.
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::record::RepackCause;
 use stripefs_layout::TargetId;
 use stripefs_planning::recode::{needs_narrower_groups, plan_recode};
+use stripefs_planning::shard_moves::has_oversized_shard;
 use stripefs_planning::shard_repairs::is_unblocked_by_abort;
 use stripefs_protocol::metadata::DiskHealth;
 
@@ -86,6 +87,14 @@ impl Reconciler {
         }
     }
 
+    /// Returns whether only new groups can spread a shard's data over several targets, none of which holds all of it.
+    pub(super) fn needs_smaller_shards(&self, step: &Step) -> bool {
+        let record = step.record;
+        record.migration.is_none()
+            && !record.has_retired_groups()
+            && has_oversized_shard(step.cluster, record, &self.space.sizes, self.seed)
+    }
+
     /// Returns whether a repack is queued or about to be, or else why the one that the file needs is impossible.
     pub(super) fn plan_narrower_groups(
         &mut self,
@@ -93,25 +102,33 @@ impl Reconciler {
         cause: RepackCause,
     ) -> Result<bool, String> {
         let (cluster, record) = (step.cluster, step.record);
-        if !step.needs_narrower_groups() {
+        let needs_narrower_groups = step.needs_narrower_groups();
+        let queued = step.first_queued_migration.as_ref();
+        let is_queued = queued.is_some_and(|(_, intent)| intent.is_urgent_repack());
+        // A full pool can block many files for long, so their plans are not repeated at each step.
+        let is_plan_due = is_queued || step.now >= self.shards.next_repack_time;
+        if !(needs_narrower_groups || (is_plan_due && self.needs_smaller_shards(step))) {
             return Ok(false);
         } else if let Some(reason) = step.find_outage_reason() {
             return Err(reason.into());
         }
         let (size, _) = self.estimate_sizes(record);
-        if let Err(blocker) = plan_recode(cluster, (record, &self.space.sizes), cause, size, self.seed) {
+        let plan = plan_recode(cluster, (record, &self.space.sizes), cause, size, self.seed);
+        let has_groups = plan.iter().flat_map(|plan| &plan.groups).any(|plan| !plan.groups.is_empty());
+        if !needs_narrower_groups && !has_groups {
+            self.shards.next_repack_time = step.now + REPACK_RETRY_DELAY;
+            return Ok(false);
+        } else if let Err(blocker) = plan {
             let reason =
                 blocker.into_abort_reason().filter(|_| !self.awaits_trash_for_recode(step, cause, self.seed));
             let reason = reason.unwrap_or_else(|| "that waits for space".into());
             return Err(format!("it must be repacked for fewer failure domains, but {reason}"));
         }
-        let queued = step.first_queued_migration.as_ref();
-        let is_queued = queued.is_some_and(|(_, intent)| intent.is_urgent_repack());
         // The repack could not proceed, and would end the seal with which a rolled-back disk proves its replica.
         let awaits_object =
             record.objects.iter().any(|object| !object.is_lost() && is_object_unreachable(cluster, object));
         if !is_queued && !awaits_object && step.is_due(self.shards.next_repack_time) {
-            tracing::info!(file = %step.file, ?cause, "repacking a file for fewer failure domains");
+            tracing::info!(file = %step.file, ?cause, needs_narrower_groups, "repacking a file whose shards have no destination");
             self.shards.next_repack_time = step.now + REPACK_RETRY_DELAY;
             step.changes.push(FileChange::Migration(MigrationChange::QueueRepack(cause)));
         }

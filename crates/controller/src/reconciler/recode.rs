@@ -16,8 +16,8 @@ use stripefs_layout::{BootTime, Epoch, Generation, MigrationId, TargetId};
 use stripefs_planning::cluster::HeadroomUse;
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::recode::{
-    can_widen_recode, compute_min_round_bytes, compute_round_space, estimate_round, estimate_running_recode,
-    is_recoded_in_place, plan_recode,
+    can_replace_recode, compute_min_round_bytes, compute_round_space, estimate_round,
+    estimate_running_recode, is_recoded_in_place, plan_recode,
 };
 use stripefs_planning::restripe::RestripeBlocker;
 use stripefs_planning::shard_repairs::needs_relocation;
@@ -163,18 +163,28 @@ impl Reconciler {
         record.list_current_objects().filter(|object| !is_done(object)).collect()
     }
 
-    /// Returns the numerator and the denominator of the part of the file that the running recode has not visited.
-    fn estimate_unvisited_part(&self, record: &FileRecord) -> (u64, u64) {
-        let (size, total_bytes) = self.estimate_sizes(record);
+    /// Returns the mean size that the objects have not visited in the pass for which `find_progress` answers, and the
+    /// file's size.
+    fn compute_unvisited_size(
+        &self,
+        record: &FileRecord,
+        find_progress: impl Fn(&ObjectRecode) -> Option<&PassProgress>,
+    ) -> (u64, u64) {
+        let (size, _) = self.estimate_sizes(record);
         let objects = record.list_current_objects().filter_map(|object| self.objects.get(&object.id));
         let (sum, count) = objects.fold((0_u128, 0), |(sum, count), tracker| {
-            let visited_offset =
-                tracker.recode.get_last_progress().map_or(0, |progress| progress.visited_offset);
+            let visited_offset = find_progress(&tracker.recode).map_or(0, |progress| progress.visited_offset);
             (sum + u128::from(size.saturating_sub(visited_offset)), count + 1)
         });
-        let unvisited_size = sum.checked_div(count).unwrap_or(0) as u64;
+        (sum.checked_div(count).unwrap_or(0) as u64, size.max(1))
+    }
+
+    /// Returns the numerator and the denominator of the part of the file that the running recode has not rewritten.
+    fn estimate_unvisited_part(&self, record: &FileRecord) -> (u64, u64) {
+        let (unvisited_size, size) = self.compute_unvisited_size(record, ObjectRecode::get_last_progress);
+        let total_bytes = self.estimate_sizes(record).1.max(1);
         let rewritten_bytes = self.recode.rounds.rewritten_bytes.min(total_bytes);
-        (unvisited_size - scale_bytes(unvisited_size, rewritten_bytes, total_bytes.max(1)), size.max(1))
+        (unvisited_size - scale_bytes(unvisited_size, rewritten_bytes, total_bytes), size)
     }
 
     pub(super) fn compute_recode_reservations(&self, record: &FileRecord) -> Reservations {
@@ -214,16 +224,16 @@ impl Reconciler {
             }
             step.changes.push(FileChange::Recode(RecodeChange::Close));
         } else if self.find_recode_stall(record, step.now).is_some() && record.has_retired_groups() {
-            self.plan_wider_recode(step);
+            self.plan_replacement_recode(step);
         }
     }
 
     /// Replaces a blocked recode whose drain was cancelled, or whose server has returned.
-    fn plan_wider_recode(&mut self, step: &mut Step) {
+    fn plan_replacement_recode(&mut self, step: &mut Step) {
         let (cluster, record, cause) = (step.cluster, step.record, RepackCause::Repair);
         let is_queued =
             step.first_queued_migration.as_ref().is_some_and(|(_, intent)| intent.is_urgent_repack());
-        if is_queued || !can_widen_recode(cluster, record) || !step.is_due(self.shards.next_repack_time) {
+        if is_queued || !can_replace_recode(cluster, record) || !step.is_due(self.shards.next_repack_time) {
             return;
         }
         self.shards.next_repack_time = step.now + FILL_STALL_TIMEOUT;
@@ -245,10 +255,25 @@ impl Reconciler {
     /// Begins the next pass once each of `objects` that makes progress has finished the current round.
     fn advance_rounds(&mut self, step: &mut Step, objects: &[&ObjectRecord], cause: RepackCause) {
         let (cluster, record, now, pass) = (step.cluster, step.record, step.now, self.recode.rounds.pass);
+        let space = compute_round_space(cluster, record, cause, &self.compute_recode_reservations(record));
+        let unvisited_part = self.compute_unvisited_size(record, |state| {
+            (state.pass == pass || state.is_finished()).then_some(&state.progress)
+        });
+        if self.recode.rounds.cancel_oversized_pass(unvisited_part, space) {
+            return;
+        }
         let states = Vec::from_iter(objects.iter().map(|object| &self.objects[&object.id].recode));
         let finished = states.iter().filter(|state| state.has_finished_pass(pass));
         let finished_count = finished.clone().count();
         let shared_bytes = match pass {
+            // A new leader may not have measured a file that has grown since its last seal.
+            None if record.seal_state != SealState::Sealed
+                && record
+                    .list_current_objects()
+                    .any(|object| !self.space.sizes.measured_bytes.contains_key(&object.id)) =>
+            {
+                u64::MAX
+            }
             None => record
                 .list_current_objects()
                 .map(|object| self.space.sizes.get_coded_bytes(record, object))
@@ -266,10 +291,14 @@ impl Reconciler {
         let input = RoundInput {
             now,
             shared_bytes,
-            space: compute_round_space(cluster, record, cause, &self.compute_recode_reservations(record)),
+            space,
             min_bytes: compute_min_round_bytes(cluster, record, shared_bytes),
             is_required: record.has_retired_groups(),
-            has_blocked_object: finished_count < record.list_current_objects().count()
+            has_blocked_object: finished_count
+                < record
+                    .list_current_objects()
+                    .filter(|object| !self.objects[&object.id].recode.is_finished())
+                    .count()
                 || finished.clone().any(|state| state.progress.is_incomplete),
             is_sweeping: is_sweeping(cluster, record),
         };
@@ -321,7 +350,7 @@ impl Reconciler {
         }
         let (sizes, seed) = ((record, &self.space.sizes), hash_pair(self.seed, id.0));
         let result = match cause {
-            RepackCause::Drain if !step.needs_narrower_groups() => {
+            RepackCause::Drain if !step.needs_narrower_groups() && !self.needs_smaller_shards(step) => {
                 Err(RestripeBlocker::Abort("the drain was cancelled, or no longer needs a repack".into()))
             }
             _ => plan_recode(step.cluster, sizes, cause, self.estimate_sizes(record).0, seed),
@@ -455,7 +484,7 @@ impl Reconciler {
                 (state.pass, state.progress) = (Some(pass), PassProgress::default());
             }
             if state.refuses_selections && matches!(state.pass, Some(Pass::Round(_) | Pass::Unshared)) {
-                state.progress.is_incomplete = pass == Pass::Unshared;
+                state.progress.is_incomplete = true;
                 if !std::mem::replace(&mut state.progress.is_finished, true) {
                     step.is_due(now + POLL_INTERVAL);
                 }
@@ -585,7 +614,7 @@ fn find_ready_recode(step: &Step) -> Option<(MigrationId, MigrationIntent, Repac
     let replaces_recode = intent.is_urgent_repack()
         && (!record.has_retired_groups()
             || step.needs_narrower_groups()
-            || can_widen_recode(step.cluster, record));
+            || can_replace_recode(step.cluster, record));
     let is_ready = (record.get_recode().is_none() || replaces_recode)
         && step.decide_operation(Operation::Recode) == Decision::Run
         && record.objects.iter().all(|object| !object.write_set.is_read_only());

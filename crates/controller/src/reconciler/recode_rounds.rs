@@ -63,6 +63,8 @@ pub struct Rounds {
     pub needs_sweep: bool,
     /// No further round fits.
     pub lacks_space: bool,
+    /// The `bucket_end` of the last round that has finished.
+    finished_bucket_end: u16,
     /// Set once all objects have finished `pass`. The usage is outdated until then.
     decision_time: Option<BootTime>,
     /// Of the last sweep that was requested since the end of `pass`.
@@ -74,6 +76,9 @@ pub struct Rounds {
 impl Rounds {
     /// Call once the objects have finished the current round. Returns when to call again, unless another pass begins.
     pub fn plan_next_pass(&mut self, input: RoundInput) -> Option<BootTime> {
+        if let Some(Pass::Round(bucket_end)) = self.pass {
+            self.finished_bucket_end = bucket_end;
+        }
         let RoundInput { now, shared_bytes, space: RoundSpace { budget_bytes, max_bytes }, .. } = input;
         let bucket_start = match self.pass {
             None if shared_bytes > budget_bytes => return self.begin_pass(Pass::Round(0), 0),
@@ -134,6 +139,23 @@ impl Rounds {
             false => Pass::Last,
         };
         self.begin_pass(pass, scale_bytes(shared_bytes, bucket_count, remaining_count))
+    }
+
+    /// Returns to the last finished round if the current pass has lost the space for its unvisited part, which is a
+    /// fraction. A pass that ran out of space would have freed nothing, whereas shorter rounds complete its codewords.
+    pub fn cancel_oversized_pass(&mut self, (numerator, denominator): (u64, u64), space: RoundSpace) -> bool {
+        let bucket_end = match self.pass {
+            Some(Pass::Round(bucket_end)) => bucket_end,
+            Some(Pass::Last) => BUCKET_COUNT,
+            Some(Pass::Unshared) | None => return false,
+        };
+        let is_oversized = bucket_end > self.finished_bucket_end + 1
+            && scale_bytes(self.reserved_bytes, numerator, denominator) > space.max_bytes;
+        if is_oversized {
+            self.reserved_bytes = 0;
+            self.begin_pass(Pass::Round(self.finished_bucket_end), 0);
+        }
+        is_oversized
     }
 
     fn begin_pass(&mut self, pass: Pass, reserved_bytes: u64) -> Option<BootTime> {

@@ -26,6 +26,11 @@ impl Reconciler {
             self.shards.is_repair_blocked = false;
             return;
         }
+        // The record has only the sizes of the last seal, so a shard could get a destination that it then fills.
+        if !self.shards.is_repair_blocked && needs_relocation(cluster, record) && !self.measure_objects(step)
+        {
+            return;
+        }
         let failures = record.list_live_shards().filter_map(|(group, shard)| {
             Some((shard.id, self.shards.trackers.get_mut(&shard.id)?.find_failure(step, group, shard)?))
         });

@@ -148,8 +148,8 @@ impl Checkpoint {
         self.get_drain_blocker().await
     }
 
-    /// Returns the duration of the rebuild. Then reads the file without a further server.
-    async fn rebuild_server(&self, server: u32) -> Duration {
+    /// Returns the duration of the rebuild, or what blocks it. Then reads the file, if rebuilt without a further server.
+    async fn rebuild_server(&self, server: u32) -> std::result::Result<Duration, String> {
         let start_time = Instant::now();
         self.setup.stop_server(server as usize).await;
         self.set_state(server, ServerState::Removed).await;
@@ -159,16 +159,19 @@ impl Checkpoint {
             while let status = administration.get_status().await.unwrap().data
                 && status.degraded_object_count > 0
             {
-                let stored_bytes = self.setup.list_stored_bytes();
-                assert!(start_time.elapsed() < REBUILD_TIMEOUT, "{status:?}, stored bytes: {stored_bytes:?}");
+                if start_time.elapsed() >= REBUILD_TIMEOUT {
+                    return Err(status.repair_blocker.expect("the status names the blocker"));
+                }
                 sleep(Duration::from_millis(100)).await;
             }
+            Ok(start_time.elapsed())
         };
-        self.overwrite_during(wait).await;
-        let duration = start_time.elapsed();
-        self.setup.stop_server(server as usize + 1).await;
+        let result = self.overwrite_during(wait).await;
+        if result.is_ok() {
+            self.setup.stop_server(server as usize + 1).await;
+        }
         self.assert_content().await;
-        duration
+        result
     }
 
     /// Returns the highest stored bytes of the next `seconds`.
@@ -207,8 +210,15 @@ impl Checkpoint {
 
 const WIDE_CODE: Coding = Coding::Fixed(Geometry { data_count: 8, parity_count: 2 });
 
-async fn start_main_job(server_count: u8, record_bytes: u64, access: Access, percent: u64) -> Checkpoint {
+async fn start_main_job(
+    (server_count, target_bytes): (u8, u64),
+    record_bytes: u64,
+    access: Access,
+    percent: u64,
+) -> Checkpoint {
     let mut test = Checkpoint::start(server_count, record_bytes, Coding::Automatic).await;
+    test.setup.cluster.disks.iter().for_each(|disk| disk.set_capacity(target_bytes));
+    sleep_seconds(1).await;
     test.fill_pool(access, percent).await;
     let capacity = test.setup.client.get_capacity().await.unwrap();
     let used_percent = 100 - capacity.available_bytes * 100 / capacity.total_bytes;
@@ -219,14 +229,30 @@ async fn start_main_job(server_count: u8, record_bytes: u64, access: Access, per
 
 #[tokio::test(start_paused = true)]
 async fn a_checkpoint_of_small_records_is_rebuilt_in_a_nearly_full_pool() {
-    start_main_job(6, SMALL_RECORD_BYTES, Access::Segmented, 95).await.rebuild_server(0).await;
+    start_main_job((6, TARGET_BYTES), SMALL_RECORD_BYTES, Access::Segmented, 95)
+        .await
+        .rebuild_server(0)
+        .await
+        .unwrap();
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_checkpoint_of_small_records_is_drained_in_a_nearly_full_pool() {
-    let test = start_main_job(6, SMALL_RECORD_BYTES, Access::Segmented, 85).await;
+    let test = start_main_job((6, TARGET_BYTES), SMALL_RECORD_BYTES, Access::Segmented, 85).await;
     assert_eq!(test.drain_server().await, None);
     test.setup.stop_server(1).await;
+    test.assert_content().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_fits_on_no_other_target_is_spread_over_new_groups() {
+    start_main_job((12, TARGET_BYTES), LARGE_RECORD_BYTES, Access::Strided, 85)
+        .await
+        .rebuild_server(0)
+        .await
+        .unwrap();
+    let test = start_main_job((12, TARGET_BYTES), LARGE_RECORD_BYTES, Access::Strided, 75).await;
+    assert_eq!(test.drain_server().await, None);
     test.assert_content().await;
 }
 
@@ -240,20 +266,23 @@ async fn every_checkpoint_survives_a_drain_and_a_lost_server_in_a_nearly_full_po
             ([6, 12][case / 8], [SMALL_RECORD_BYTES, LARGE_RECORD_BYTES][case / 4 % 2]);
         let (access, percent) = ([Access::Segmented, Access::Strided][case / 2 % 2], [85, 95][case % 2]);
         for drains_first in [false, true] {
-            let test = start_main_job(server_count, record_bytes, access, percent).await;
-            let mut blockers = Vec::new();
+            // From this size on, a target's margin is the usual fraction.
+            let test = start_main_job((server_count, 64 * MIB), record_bytes, access, percent).await;
             if drains_first {
                 let (start_time, blocker) = (Instant::now(), test.drain_server().await);
                 println!("  drain: {:.0?}, blocker: {blocker:?}", start_time.elapsed());
                 sleep_seconds(10).await;
-                blockers = test.setup.list_stop_blockers(1).await;
             }
-            if let Some(blocker) = blockers.first() {
-                println!("  ok-to-stop: {blocker:?}");
+            let blocker = test.setup.list_stop_blockers(1).await.into_iter().next();
+            println!("  blocker of ok-to-stop: {blocker:?}");
+            // After a drain, the pool has no headroom for a refused loss.
+            if drains_first && blocker.is_some() {
                 test.setup.stop_server(1).await;
                 test.assert_content().await;
             } else {
-                println!("  rebuild: {:.0?}", test.rebuild_server(1).await);
+                let result = test.rebuild_server(1).await;
+                println!("  rebuild: {result:?}");
+                assert!(result.is_ok() || blocker.is_some());
             }
             test.setup.cluster.stop_all_nodes();
         }
@@ -263,7 +292,7 @@ async fn every_checkpoint_survives_a_drain_and_a_lost_server_in_a_nearly_full_po
 #[tokio::test(start_paused = true)]
 async fn a_drain_that_loses_its_space_is_reported_and_can_be_cancelled() {
     let mut test = Checkpoint::start(6, SMALL_RECORD_BYTES, Coding::Automatic).await;
-    test.fill_pool(Access::Segmented, 70).await;
+    test.fill_pool(Access::Segmented, 30).await;
     test.refuse_recode_calls(12);
     test.set_state(0, ServerState::Draining).await;
     sleep_seconds(10).await;
@@ -271,6 +300,7 @@ async fn a_drain_that_loses_its_space_is_reported_and_can_be_cancelled() {
     for disk in &test.setup.cluster.disks[1..] {
         disk.set_capacity(disk.get_usage().stored_bytes + 2 * MIB);
     }
+    sleep_seconds(1).await;
     test.permit_recode_calls();
     let lacks_space =
         async || test.get_drain_blocker().await.is_some_and(|reason| reason.contains("no space"));
@@ -395,5 +425,5 @@ async fn servers_of_the_previous_release_recode_without_rounds() {
         Request::Storage(StorageRequest::RecodeSelection(_)) => Fault::UnknownRequest,
         _ => Fault::None,
     });
-    test.rebuild_server(0).await;
+    test.rebuild_server(0).await.unwrap();
 }
