@@ -33,7 +33,7 @@ With 2,640 threads on the machine, that took 7% of a CPU. Beside eight threads w
 A thread in the state `D` may wait for the files whose descriptors its call names, and for those that it has just looked up or checked. A blocked `rename` may wait for any
 call on a name. So may a thread that shares a file with such a waiter.
 
-A wrong match lets calls pass early, which the job pays later. Two users who contend for one lock can thus each make a call per scan. Threads of the same user, and those outside
+A wrong match lets calls pass early, which the job pays later. Two users who contend for one lock were thus expected to make a call each per scan, but [a blocked `rename` lifts the limit](bugs/other_users_rename_lifts_call_limit.md). Threads of the same user, and those outside
 the mount's PID namespace, still wait.
 
 ## Measured
