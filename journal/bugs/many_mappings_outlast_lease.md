@@ -1,0 +1,21 @@
+# Tens of thousands of mapped files outlasted their leases
+
+**Found by** an independent tester (a model), with a whole cluster on four CPUs.
+
+**Symptom.** A mount with 26,000 mapped files was cut off. Its worker was killed, and 18 of 40 mappings had old bytes for up to 1.1 s after another mount's write. Stores to them were lost.
+After a reload with 20,000 files, three to eight workers were killed in a row.
+
+**Cause.** Each file's sweep takes several tasks and threads. They delayed the heartbeat, so the supervisor killed the worker. The cleaner starts a thread for each file, which was too slow as well.
+
+**Fix.** With 256 unfinished sweeps, a few threads drop the pages of all files in a loop, as the cleaner now does. Each sweep counts as a heartbeat. One run of each script then had no kill, and the cut left no old byte.
+The time still grows with the files, so no bound is proven.
+
+**What failed.** The first version gave each 64 files a thread, and each file its own after 10 ms. A reload on overloaded CPUs then raised the load average to 9,000, and did not end within 4 minutes.
+
+**Test.** `many_files_share_threads_and_blocked_ones_delay_no_other`.
+
+## Open
+
+After a reload with 20,000 files, the slowest load still took 13 s. By the source, the new worker requests the leases of all files with pages at once.
+
+**Test.** The expected failure `reload_with_many_mappings_stalls_loads`.
