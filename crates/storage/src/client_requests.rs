@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefs_engine::ReplicaInfo;
-use stripefs_layout::{ClientId, Epoch, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ReplicaId, ShardId};
+use stripefs_layout::{
+    BootTime, ClientId, Epoch, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ReplicaId, ShardId,
+};
 use stripefs_protocol::Frame;
 use stripefs_protocol::coding::ListReferences;
 use stripefs_protocol::history::{Data, WriteId};
@@ -57,6 +59,7 @@ pub(crate) struct ClientChange {
     pub footprint: Footprint,
     /// The client's write number.
     pub number: u64,
+    pub arrival_time: BootTime,
     /// `Some` for a write or a punch.
     pub overwritten_range: Option<Range<u64>>,
     /// It overwrites data, and its client has not recalled other clients' dirty pages.

@@ -321,6 +321,7 @@ impl Service for StorageServer {
                     client: id.client,
                     footprint: Footprint::new(&operation),
                     number: id.number,
+                    arrival_time: self.node.runtime.get_boot_time(),
                     overwritten_range: operation.get_overwritten_range(),
                     needs_write_back: !page_ordering.has_recalled_pages
                         && operation.get_overwritten_range().is_some(),

@@ -4,41 +4,81 @@
 //! late write-back would take the write for another client's and discard its stores.
 
 use std::ops::Range;
+use std::time::Instant;
 
 use stripefs_client::PageLease;
 use stripefs_layout::intersect_ranges;
-use stripefs_protocol::timing::PAGE_LEASE_DURATION;
+use stripefs_protocol::timing::{PAGE_LEASE_DURATION, SILENCE_TIMEOUT};
+use tokio::time::{timeout, timeout_at};
 
 use super::KernelInode;
 use super::page_copies::get_last_serial_number;
-use super::pages::{ListedRange, Pages};
+use super::pages::Pages;
 
-fn has_overlap(ranges: &[Range<u64>], range: &Range<u64>) -> bool {
-    ranges.iter().any(|other| !intersect_ranges(other, range).is_empty())
+/// A range, and the start of its write or wait.
+pub(super) type TimedRange = (Range<u64>, Instant);
+
+/// Returns the start times of those of `ranges` that overlap `range`.
+fn list_start_times(ranges: &[TimedRange], range: &Range<u64>) -> impl Iterator<Item = Instant> {
+    ranges.iter().filter(|(other, _)| !intersect_ranges(other, range).is_empty()).map(|(_, time)| *time)
 }
 
 impl Pages {
+    /// Returns until when a fill of `range` waits for writes. An older write cannot commit, and must not block reads.
+    fn find_overwrite_expiry(&self, range: &Range<u64>) -> Option<Instant> {
+        let expiry = list_start_times(&self.overwritten_ranges, range).max()? + PAGE_LEASE_DURATION;
+        (self.has_writable_mapping() && Instant::now() < expiry).then_some(expiry)
+    }
+
     /// Returns whether a fill of `range` must wait for a write.
     pub(super) fn is_overwriting(&self, range: &Range<u64>) -> bool {
-        self.has_writable_mapping() && has_overlap(&self.overwritten_ranges, range)
+        self.find_overwrite_expiry(range).is_some()
+    }
+}
+
+/// Keeps a [`TimedRange`] in one of the lists of [`Pages`].
+pub(crate) struct ListedTimedRange<'a> {
+    inode: &'a KernelInode,
+    get_list: fn(&mut Pages) -> &mut Vec<TimedRange>,
+    entry: TimedRange,
+}
+
+impl Drop for ListedTimedRange<'_> {
+    fn drop(&mut self) {
+        (self.get_list)(&mut self.inode.pages.lock()).extract_if(.., |entry| *entry == self.entry).next();
+        self.inode.state_change.notify_waiters();
     }
 }
 
 impl KernelInode {
+    fn list_timed_range(
+        &self,
+        get_list: fn(&mut Pages) -> &mut Vec<TimedRange>,
+        range: Range<u64>,
+    ) -> ListedTimedRange<'_> {
+        let entry = (range, Instant::now());
+        get_list(&mut self.pages.lock()).push(entry.clone());
+        ListedTimedRange { inode: self, get_list, entry }
+    }
+
     /// Writes back and drops the writable pages of `range`. None is filled until the result is dropped.
-    pub(crate) async fn begin_overwrite(&self, range: Range<u64>) -> ListedRange<'_> {
-        let is_reserved = |pages: &Pages| has_overlap(&pages.reserved_ranges, &range);
-        if is_reserved(&self.pages.lock()) {
+    pub(crate) async fn begin_overwrite(&self, range: Range<u64>) -> ListedTimedRange<'_> {
+        // Later reservations do not count, so that they do not starve the write.
+        let last_time = list_start_times(&self.pages.lock().reserved_ranges, &range).max();
+        if let Some(last_time) = last_time {
+            let is_free =
+                |pages: &Pages| list_start_times(&pages.reserved_ranges, &range).all(|time| last_time < time);
             // Boxed to keep the future of a write small.
-            Box::pin(self.run_unless_queue_is_full(self.wait_for_pages(|pages| !is_reserved(pages)))).await;
+            Box::pin(self.run_unless_queue_is_full(timeout(SILENCE_TIMEOUT, self.wait_for_pages(is_free))))
+                .await;
         }
-        let overwritten_range = self.list_range(|pages| &mut pages.overwritten_ranges, range.clone());
+        let overwritten_range = self.list_timed_range(|pages| &mut pages.overwritten_ranges, range.clone());
         let page_range = range.start - range.start % rustix::param::page_size() as u64..range.end;
         let (may_have_page, serial_number) = {
             let pages = self.pages.lock();
             let may_have_page = pages.has_writable_mapping()
                 && (pages.copies.may_have_page(page_range.clone())
-                    || has_overlap(&pages.locked_ranges, &range));
+                    || pages.locked_ranges.iter().any(|locked| !intersect_ranges(locked, &range).is_empty()));
             (may_have_page, get_last_serial_number())
         };
         if may_have_page
@@ -51,12 +91,14 @@ impl KernelInode {
 
     /// Parks a page read until the running writes of `range` have ended. Returns false if one may be blocked.
     pub(super) async fn wait_for_own_overwrites(&self, lease: &PageLease, range: &Range<u64>) -> bool {
-        let _reserved_range = self.list_range(|pages| &mut pages.reserved_ranges, range.clone());
+        let expiry = self.pages.lock().find_overwrite_expiry(range);
+        let Some(expiry) = expiry else { return true };
+        let _reserved_range = self.list_timed_range(|pages| &mut pages.reserved_ranges, range.clone());
         let _parked_range = self.park_range(range.clone());
         let end = self.wait_for_pages(|pages| !pages.is_overwriting(range));
         tokio::select! {
             biased;
-            result = tokio::time::timeout(PAGE_LEASE_DURATION, end) => result.is_ok(),
+            result = timeout_at(expiry.into(), end) => result.is_ok(),
             () = lease.wait_for_blocked_recall() => false,
         }
     }

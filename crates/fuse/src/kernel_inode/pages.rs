@@ -10,6 +10,7 @@ use stripefs_layout::intersect_ranges;
 
 use super::exposed_bytes::{ExposedBytes, ExposedPages};
 use super::last_page::LastPage;
+use super::own_overwrites::TimedRange;
 use super::page_copies::PageCopies;
 use super::page_recovery::PersistentPageState;
 use super::parking::check_short_read;
@@ -35,9 +36,9 @@ pub(super) struct Pages {
     /// The reads that are parked or have been, until their reply.
     pub(super) delayed_ranges: Vec<Range<u64>>,
     /// This mount's running writes.
-    pub(super) overwritten_ranges: Vec<Range<u64>>,
+    pub(super) overwritten_ranges: Vec<TimedRange>,
     /// The reads that wait for those. Later writes wait for them, so that they do not starve.
-    pub(super) reserved_ranges: Vec<Range<u64>>,
+    pub(super) reserved_ranges: Vec<TimedRange>,
     /// The unfinished parts of [`KernelInode::invalidate_unlocked_pages`].
     pub(super) swept_ranges: Vec<Range<u64>>,
     /// The kernel's size, while a step raises it.
@@ -124,7 +125,7 @@ impl Pages {
 }
 
 /// Keeps a range in one of the lists of [`Pages`].
-pub(crate) struct ListedRange<'a> {
+pub(super) struct ListedRange<'a> {
     inode: &'a KernelInode,
     get_list: fn(&mut Pages) -> &mut Vec<Range<u64>>,
     range: Range<u64>,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use stripefs_layout::{BootTime, ClientId, intersect_ranges};
 use stripefs_protocol::page_lease::CheckOverwrites;
-use stripefs_protocol::timing::PAGE_LEASE_DURATION;
+use stripefs_protocol::timing::{PAGE_LEASE_DURATION, SILENCE_TIMEOUT};
 
 /// How long a reservation outlasts its last request. It bounds the delay that a dead holder causes.
 const RESERVATION_DURATION: Duration = Duration::from_millis(500);
@@ -29,6 +29,7 @@ struct RunningOverwrite {
 struct Reservation {
     client: ClientId,
     range: Range<u64>,
+    start_time: BootTime,
     expiry: BootTime,
 }
 
@@ -55,24 +56,35 @@ impl RunningOverwrites {
         }
     }
 
-    /// Returns whether a fill of another client than `writer` waits for the earlier overwrites in `range`.
-    pub fn is_reserved(&self, writer: ClientId, range: &Range<u64>, now: BootTime) -> bool {
-        self.reservations.iter().any(|reservation| {
-            reservation.client != writer
-                && now < reservation.expiry
-                && !intersect_ranges(&reservation.range, range).is_empty()
-        })
+    /// Returns whether an overwrite of `range` by `writer` waits for another client's fill. Those that have begun to wait
+    /// after its `arrival_time` do not count, so that they do not starve it.
+    pub fn is_reserved(
+        &self,
+        writer: ClientId,
+        range: &Range<u64>,
+        arrival_time: BootTime,
+        now: BootTime,
+    ) -> bool {
+        now < arrival_time + SILENCE_TIMEOUT
+            && self.reservations.iter().any(|reservation| {
+                reservation.client != writer
+                    && reservation.start_time <= arrival_time
+                    && now < reservation.expiry
+                    && !intersect_ranges(&reservation.range, range).is_empty()
+            })
     }
 
     /// Applies the reservation of `call`, and returns whether another client is overwriting a part of its range.
     pub fn check_overwrites(&mut self, call: &CheckOverwrites, now: BootTime) -> bool {
         let (client, range) = (call.client, &call.range);
-        self.reservations.retain(|reservation| {
-            now < reservation.expiry && (reservation.client, &reservation.range) != (client, range)
-        });
+        self.reservations.retain(|reservation| now < reservation.expiry);
+        let is_same =
+            |reservation: &mut Reservation| (reservation.client, &reservation.range) == (client, range);
+        let previous = self.reservations.extract_if(.., is_same).next();
         if call.reserves_range {
+            let start_time = previous.map_or(now, |reservation| reservation.start_time);
             let expiry = now + RESERVATION_DURATION;
-            self.reservations.push(Reservation { client, range: range.clone(), expiry });
+            self.reservations.push(Reservation { client, range: range.clone(), start_time, expiry });
         }
         self.overwrites.iter().any(|((writer, _), overwrite)| {
             *writer != client

@@ -147,7 +147,8 @@ impl Subscriptions {
 
     /// Returns whether [`Self::admit_change`] must wait for the fill of another client's writable page.
     pub fn must_delay_change(&self, change: &ClientChange, now: BootTime) -> bool {
-        let is_reserved = |range| self.running_overwrites.is_reserved(change.client, range, now);
+        let is_reserved =
+            |range| self.running_overwrites.is_reserved(change.client, range, change.arrival_time, now);
         change.needs_write_back && change.overwritten_range.as_ref().is_some_and(is_reserved)
     }
 

@@ -62,6 +62,25 @@ async fn overlapping_writers_do_not_starve_a_fill() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn fills_that_wait_for_slow_writers_do_not_starve_another_write() {
+    let cluster = Cluster::start().await;
+    let (slow_writer, link, mount) = start_writer_and_writable_mount(&cluster).await;
+    let (mount, (writer, _)) = (Arc::new(mount), cluster.open_file().await);
+    intercept_recalled_writes(&link, || Fault::Delay(WRITE_DELAY));
+    for offset in 0..5 {
+        let (slow_writer, mount) = (slow_writer.clone(), mount.clone());
+        tokio::spawn(async move { while slow_writer.write_at(offset, create_data(2, 1)).await.is_ok() {} });
+        tokio::spawn(async move {
+            let level = PageLeaseLevel::WritablePages;
+            while mount.lease.read_pages(&mount.file, level, offset, 1, || ()).await.is_ok() {}
+        });
+        sleep(WRITE_DELAY / 5).await;
+    }
+    let write = tokio::time::timeout(WRITE_DELAY + PROMPT_REPLY_TIME, writer.write_at(0, create_data(3, 10)));
+    write.await.expect("the write is starved").unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_writer_that_is_cut_off_after_its_recall_delays_a_fill_by_one_lease() {
     let cluster = Cluster::start().await;
     let (writer, link, mount) = start_writer_and_writable_mount(&cluster).await;
