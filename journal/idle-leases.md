@@ -60,5 +60,5 @@ The first three rows were measured on a machine with a load average above 100, a
 ## Open
 
 An enrollment still costs one subscription and one or two size queries at every object. That keeps the servers busy after a reload, and is why
-[readers of a just-closed file](bugs/read_back_after_close_stalls.md) still stall. A holder of the size could rely on a confirmed watch alone, if the watch also reported
-truncates and unfinished appends. Or the leader could seal such a file before it answers the opens.
+[readers of a just-closed file](bugs/read_back_after_close_stalls.md) stalled. A holder of the size could rely on a confirmed watch alone, if the watch also reported
+truncates and unfinished appends. The leader now seals such a file before it answers most opens, which is not measured on real processes.

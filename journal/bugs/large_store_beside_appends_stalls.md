@@ -9,6 +9,6 @@ The appends, the code and `sendfile` in the first report were not the cause.
 
 **Fix.** A new generation splits nothing. The client asks the leader to hold the next one for long enough. The slowest call of that load then took 0.6 s.
 
-**Test.** `page_leases::frequent_generations_neither_split_nor_starve_a_merged_write_back`.
+**Test.** `page_leases::new_generations_do_not_split_a_merged_write_back` and `frequent_generations_do_not_starve_a_merged_write_back`.
 
 **Cost.** The other mount's `utimes` or truncate can wait for that hold, at most 2.5 s.

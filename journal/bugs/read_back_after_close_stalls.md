@@ -10,4 +10,7 @@ s. The same reads 20 s after the close took at most 1.5 s.
 
 **Open.** With [idle leases free of cost](../idle-leases.md#open), opens still took 10 to 13 s, and reads 2.9 s.
 
+**Partial fix, not measured.** The leader now seals a closed file when over eight sessions open it for reading, and the further opens wait up to 2 s for that. In virtual time, at most 8 of 40 readers then
+subscribe, instead of all (`most_readers_of_a_just_closed_file_contact_no_object`). The reproducer could not be run, because it needs eight idle CPUs. With a writer left, those opens wait for two rounds of renewals.
+
 **Test.** The expected-failure test `read_back_after_close_stalls`.

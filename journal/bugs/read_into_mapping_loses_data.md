@@ -33,3 +33,6 @@ refuse. `asynchronous_read_into_mapping_is_lost` shows it. These options were ex
 cached read from 0.04 to 1.15 ms, so the result is kept for 100 ms or until the next page read or write-back.
 
 **Rejected attempt.** `asynchronous_read_into_mapping_is_lost` passed with [a backing inode](../backing-inode.md), which had other wrong answers.
+
+An independent tester (a model) has shown that a plain `pread` from a second stripefs mount of the machine is lost too, in 22 of 138 rounds. Each read of a mount is direct in the kernel,
+and the reading mount repairs only its own mappings. No fix was tried.

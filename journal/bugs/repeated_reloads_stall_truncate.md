@@ -1,15 +1,16 @@
-# A SIGHUP every second stalls a truncate of a mapped file (open)
+# A SIGHUP every second stalled a truncate of a mapped file
 
 **Found by.** A developer (a model), from an earlier report of one 45 s stall.
 
-**How it showed.** Two mounts each stored to a mapping of one file and truncated it in a loop. One got a SIGHUP every second for 60 s, and its `ftruncate` took 63 s.
-Its stores and writes waited too. No call failed. Without signals the longest call took 3.7 s, and with one every 9 s, 4.1 s. Three loads without truncates stayed within 0.3 s.
+**How it showed.** Two mounts each stored to a mapping of one file and truncated it in a loop. One got a SIGHUP every second, and its `ftruncate` lasted until 3 s after the last: 14.3 s with 12 signals.
 
-**Cause.** Not confirmed. The durations suggest that the two mounts' truncates wait for each other until a page lease ends after 3.5 s, and that each new worker restarts that time.
+**Cause,** by the source. A resent truncate waits for the predecessor's page lease. The worker releases that only after the dirty pages are written back, which the truncate prevents. So it waits for the expiry, and each
+new worker left a new lease behind.
 
-**Fix.** None was built. A minimum interval between replacements would only hide the cause, and delay upgrades. Releasing the old worker's page leases
-before the kernel has dropped its pages could return old bytes. The stall ends about 3 s after the last signal.
+**Fix.** The supervisor delays a SIGHUP until the worker has released the inherited leases, for at most 5 s. The longest truncate then took 3.7, 4.0 and 5.4 s, the last on overloaded CPUs. One reload can still cost 3.5 s.
 
-**Test.** The expected-failure test `repeated_reloads_stall_truncate`.
+**Test.** `lost_lease::reload_waits_until_the_inherited_leases_are_released_or_have_expired`.
+
+**Cost.** A reload that closely follows another, or does so in an outage, starts later. A supervisor of 0.5.0 does not wait.
 
 **Rejected attempt.** The longest truncate took 5.1 s with [a backing inode](../backing-inode.md), which had other wrong answers.

@@ -11,7 +11,8 @@ in 107 of 563 rounds, without a fault. With the `pwrite` on the storing mount, i
 
 **Test.** `page_leases::running_overwrites`, and in `mappings` the two tests that start with `store_of_the_old_value_is_kept`.
 
-**Cost.** One more confirmed request for each fill of a writable page, unless the lease is at the leader. Such a fill waits for the running writes in its range, and for 3.5 s after a writer's death.
+**Cost.** One more confirmed request for each fill of a writable page, unless the lease is at the leader: on busy CPUs, the median fault took 0.52, 0.51 and 0.49 ms, against 0.27, 0.31 and 0.46 ms.
+Such a fill waits for the running writes in its range, and for 3.5 s after a writer's death.
 
 ## Open
 

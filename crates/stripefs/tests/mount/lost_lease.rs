@@ -5,9 +5,11 @@ use std::io::{Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Instant;
 
 use rustix::fs::{FallocateFlags, SeekFrom};
 use stripefs_local::NodeKind;
+use stripefs_protocol::timing::PAGE_LEASE_DURATION;
 
 use crate::support::*;
 use crate::system_calls::*;
@@ -66,6 +68,19 @@ fn inherited_lease_ends_like_any_other_if_the_new_worker_reaches_no_server() {
         drop(pause);
         wait_until("the size is true", || get_cached_size(&file) == 100);
         assert_eq!(mapping.load_byte(99), 1);
+    });
+}
+
+/// Each further worker would start the drop of the pages, and the waits for those leases, from the beginning.
+#[test]
+fn reload_waits_until_the_inherited_leases_are_released_or_have_expired() {
+    run_with_cluster("defaults", |cluster| {
+        let [_file, writer] = [0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
+        writer.write_all_at(&[1], 0).unwrap();
+        let (_pause, start_time) = (pause_storage_servers(cluster), Instant::now());
+        inject_fault(cluster, REPLACE);
+        inject_fault(cluster, REPLACE);
+        assert!(start_time.elapsed() >= PAGE_LEASE_DURATION, "two reloads took {:?}", start_time.elapsed());
     });
 }
 

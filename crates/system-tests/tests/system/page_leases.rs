@@ -281,7 +281,30 @@ async fn scattered_bytes_take_one_write_that_keeps_a_concurrent_change() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn frequent_generations_neither_split_nor_starve_a_merged_write_back() {
+async fn new_generations_do_not_split_a_merged_write_back() {
+    let cluster = Cluster::start().await;
+    let (mount, (other, _)) = (Mount::start(&cluster).await, cluster.open_file().await);
+    mount.file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    let write_count = Arc::new(AtomicUsize::new(0));
+    let counter = write_count.clone();
+    mount.link.set_interceptor(move |request| match request {
+        Request::Storage(StorageRequest::Mutate(Mutate {
+            operation: Operation::WriteBack { .. }, ..
+        })) if counter.fetch_add(1, Relaxed) < 2 => {
+            let other = other.clone();
+            let changes = AttributeChanges { modification_time: Some(TimeChange::Now), ..Default::default() };
+            tokio::spawn(async move { other.set_attributes(ROOT, changes).await });
+            Fault::Delay(2 * PROMPT_REPLY_TIME)
+        }
+        _ => Fault::None,
+    });
+    let runs = Vec::from_iter((0..UNIT as usize).step_by(8).map(|offset| offset..offset + 1));
+    mount.file.write_back(0, create_data(2, UNIT), runs, None, Duration::ZERO).await.unwrap();
+    assert_eq!(write_count.load(Relaxed), 3, "two refusals and one write");
+}
+
+#[tokio::test(start_paused = true)]
+async fn frequent_generations_do_not_starve_a_merged_write_back() {
     for delay in [2, 20, 100].map(Duration::from_millis) {
         let cluster = Cluster::start().await;
         let (mount, (other, _)) = (Mount::start(&cluster).await, cluster.open_file().await);
