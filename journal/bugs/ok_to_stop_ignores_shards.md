@@ -13,4 +13,7 @@ file (`planning/src/rebuild_check.rs`). It also refuses if the pool's free bytes
 
 **Cost.** A rolling restart in a pool that could not rebuild a server is now refused for coded files too.
 
-**Limits.** Reservations add up only within a batch of 4,096 files. The size of an open file's shard is estimated from its last sweep and the mean of its target's replicas.
+**The first fix refused a pool with room.** An independent tester (a model) kept 100 files of 1,000 bytes open beside large ones. Each counted as the mean replica of its target, on top
+of the sealed files that make up that mean. Sealed and unsealed files now have separate sums: `small_open_files_do_not_change_the_approval_of_a_stop`.
+
+**Limits.** Reservations add up only within a batch of 4,096 files, and within each of those two kinds. The size of an open file's shard is estimated from its last sweep and the mean of its target's replicas.

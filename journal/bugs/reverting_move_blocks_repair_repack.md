@@ -11,7 +11,7 @@
 **Fix.** An aborted migration stops waiting for a move back whose sync has found fragments that no disk supplies, or that has copied nothing for 60 s.
 The shard keeps its sources, and its sync continues as a repair. This uses the existing command, so it works before the finalization.
 
-**Test.** `the_move_back_of_an_undecodable_fragment_does_not_block_its_repack`. It passes without the fix too, because it removes the lost disk's server, so that the sync
-gives up the fragment. The bug needs a disk that could return. The former case on real processes failed on the old build, and passed three times with the fix.
+**Test.** `the_move_back_of_an_undecodable_fragment_does_not_block_its_repack`. Its first version passed without the fix, because it removed the lost disk's server, so that the sync
+gave up the fragment. The bug needs a disk that could return.
 
 **Cost.** Such a migration is `aborted` while a shard still has fragments on its destination.

@@ -81,7 +81,8 @@ impl Controller {
     ) -> Result<Vec<(FileId, StopBlocker)>, StoreError> {
         let (cluster, mut spare_pools, mut blockers) =
             (self.get_confirmed_cluster(), BTreeMap::new(), Vec::new());
-        let mut rebuilds = None;
+        // Sealed and unsealed files are summed separately, as in `SpareTargets`.
+        let mut rebuilds = BTreeMap::new();
         for &file in files {
             let Some(record) = self.find_usable_record(view, file)? else { continue };
             let min_copies = record.get_min_copy_count(self.options.min_copies);
@@ -90,7 +91,9 @@ impl Controller {
                 find_stop_blocker(&cluster, &record, seal_end, stopped, damage, &mut spare_pools, min_copies);
             let blocker = blocker.or_else(|| {
                 list_stopped_shards(&record, stopped).next()?;
-                let rebuilds = rebuilds.get_or_insert_with(|| RebuildCheck::new(&cluster, stopped));
+                let rebuilds = rebuilds
+                    .entry(record.is_immutable())
+                    .or_insert_with(|| RebuildCheck::new(&cluster, stopped));
                 (!rebuilds.reserve_rebuild(&record, file.0)).then_some(StopBlocker::NoSpace)
             });
             blockers.extend(blocker.map(|blocker| (file, blocker)));
@@ -220,8 +223,9 @@ struct SpareTargets {
     stopped_bytes: u64,
     /// For each failure domain, the sum of its copy limits.
     domain_free_bytes: BTreeMap<String, u64>,
-    /// For each failure domain, the replacements of the checked objects that keep a copy there.
-    excluded_bytes: BTreeMap<String, u64>,
+    /// For each failure domain, the replacements of the checked objects that keep a copy there. Sealed and unsealed
+    /// files have separate sums, because the estimate for the latter is a mean that includes the former.
+    excluded_bytes: BTreeMap<(String, bool), u64>,
 }
 
 impl SpareTargets {
@@ -265,8 +269,14 @@ impl SpareTargets {
 
     /// Adds the replacement of an object that keeps a copy in `domain`. Returns whether all of those fit in the other
     /// domains. If not, other replicas must move first, and overwrites can fill a target meanwhile.
-    fn reserve_outside_domain(&mut self, cluster: &ClusterMap, domain: &str, replica_bytes: u64) -> bool {
-        let sum = self.excluded_bytes.entry(domain.into()).or_default();
+    fn reserve_outside_domain(
+        &mut self,
+        cluster: &ClusterMap,
+        domain: &str,
+        is_sealed: bool,
+        replica_bytes: u64,
+    ) -> bool {
+        let sum = self.excluded_bytes.entry((domain.into(), is_sealed)).or_default();
         *sum = sum.saturating_add(replica_bytes);
         let required_bytes = *sum;
         let free_bytes =
@@ -314,7 +324,12 @@ fn can_replace_members(
         }
         spare.can_take_replicas(required_bytes)
             && staying.iter().all(|copy| {
-                spare.reserve_outside_domain(cluster, cluster.get_domain(copy.target), required_bytes)
+                spare.reserve_outside_domain(
+                    cluster,
+                    cluster.get_domain(copy.target),
+                    record.is_immutable(),
+                    required_bytes,
+                )
             })
             && spare.best_targets.iter().any(|&target| {
                 staying.iter().all(|copy| cluster.get_domain(copy.target) != cluster.get_domain(target))

@@ -156,14 +156,19 @@ async fn corrupt_blocks_at_different_offsets_of_a_codeword_are_all_repaired() {
     wait_until("all fragments are intact", async || setup.cluster.disks.iter().all(is_intact)).await;
 }
 
-/// Loses bytes to bad blocks and a lost server, runs `action`, and expects a rebuild after the overwrite of those bytes.
-async fn assert_rebuild_after_overwrite(action: impl AsyncFnOnce(&Setup, &CodedFile)) {
+/// Loses bytes to bad blocks and a lost disk, runs `action`, and expects a rebuild after the overwrite of those bytes.
+/// Unless `removes_server`, that disk could return, so no sync gives up its fragments.
+async fn assert_rebuild_after_overwrite(removes_server: bool, action: impl AsyncFnOnce(&Setup, &CodedFile)) {
     const BLOCK_BYTES: u64 = 4 * KIB;
-    let setup = Setup::start(8).await;
+    let mut setup = Setup::start(8).await;
     let file = setup.create_file(0..6).await;
     sleep_seconds(5).await;
     setup.corrupt_first_blocks(1);
-    setup.destroy_servers(&[0]).await;
+    if removes_server {
+        setup.destroy_servers(&[0]).await;
+    } else {
+        setup.cluster.restart_server(0, MemoryStore::new(100)).await;
+    }
     sleep_seconds(30).await;
     assert_eq!(setup.get_status().await.data.damaged_file_count, 1);
     action(&setup, &file).await;
@@ -180,18 +185,18 @@ async fn assert_rebuild_after_overwrite(action: impl AsyncFnOnce(&Setup, &CodedF
 
 #[tokio::test(start_paused = true)]
 async fn a_rebuild_ends_once_the_lost_bytes_of_a_codeword_are_overwritten() {
-    assert_rebuild_after_overwrite(async |_, _| {}).await;
+    assert_rebuild_after_overwrite(true, async |_, _| {}).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_move_back_of_an_undecodable_fragment_does_not_block_its_repack() {
-    assert_rebuild_after_overwrite(async |setup, _| {
+    assert_rebuild_after_overwrite(false, async |setup, _| {
         setup.set_state([1], ServerState::Draining).await;
         sleep_seconds(5).await;
         setup.set_state([1], ServerState::Active).await;
     })
     .await;
-    assert_rebuild_after_overwrite(async |setup, file| {
+    assert_rebuild_after_overwrite(false, async |setup, file| {
         let id = setup.start_migration(file, create_placement(2..8), None).await;
         let phase = setup.wait_for_migration(id).await;
         assert!(matches!(phase, MigrationPhase::Aborted { .. }), "{phase:?}");

@@ -350,3 +350,18 @@ fn a_stop_is_approved_only_if_the_rebuild_of_whole_shards_ends() {
     check_stop_of_coded_pool::<7>(1, 8, 95);
     check_stop_of_coded_pool::<8>(3, 1, 90);
 }
+
+#[tokio::test(start_paused = true)]
+async fn small_open_files_do_not_change_the_approval_of_a_stop() {
+    let setup = Setup::start([60; 3]).await;
+    setup.write_files(16, 1, 3 * MIB).await;
+    let mut files = Vec::new();
+    for index in 0..300 {
+        files.push(setup.create_file(&format!("log-{index}"), 1, &[]).await);
+        files[index].write_at(0, create_data(1, 100)).await.unwrap();
+    }
+    sleep_seconds(1).await;
+    for server in 0..3 {
+        assert_eq!(setup.list_stop_blockers(server).await, [], "server = {server}");
+    }
+}
