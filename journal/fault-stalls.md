@@ -53,7 +53,7 @@ One release build with the first two changes and the pause switched on and off, 
 
 ## Shares that follow the wait
 
-**Measured, but not in the product.** The first two changes below are worth finishing. They were ready too late for an independent test, and have not run in the simulator or beside 0.5.0.
+**Measured, but not in the product.** The first two changes below, which are commit 06572b84, are worth finishing. They were ready too late for an independent test, and have not run in the simulator or beside 0.5.0.
 Each comparison is one release build with switches, on four CPUs that two clusters shared. The queue age is how long a client's oldest write has waited for its codeword's credit.
 
 ### Link windows that grow with the queue age
