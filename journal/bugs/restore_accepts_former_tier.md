@@ -10,9 +10,9 @@
 restore with the new one left files that gave `EIO`.
 
 A second tester passed the refusal with a slash at the path's end, so directories are compared by their resolved paths. The refusal also kept a repeated restore from correcting a mirror
-that the first had recorded, so it does not apply to a repetition.
+that the first had recorded, so such a move has a step of its own in the revision, and lifts the refusal. Lifting it for every repetition let a third tester pass the former location again.
 
-**What remains.** A location between two moves, or the former one in a repetition, counts as another path of the tier, like [a stale mirror](restore_trusts_stale_mirror.md).
+**What remains.** A location between two moves counts as another path of the tier, like [a stale mirror](restore_trusts_stale_mirror.md).
 Telling them apart needs the tier's revision in the tier itself.
 
 **Cost.** If the new location is lost, the files that the old one still has are listed as `damaged`.

@@ -13,6 +13,8 @@
 That left a process that does all of this while it lists the directory. So the listing now has the time of each file's last change of data, which must precede the journal's removal.
 The modification time would not do, because `cp -p` sets it back. The walk is still required, since the clock can step.
 Another tester renamed an older backup over the database, which changes no data. So the journal is also doubtful if another file with the database's name was removed after its creation.
-By the source, that misses a database that was itself renamed away first.
+
+**What remains.** A third tester renamed the database away first, and got the stale WAL. The inode's change time would show that rename, but the removal overwrites it, so the trash would
+have to record the earlier one. The expected failure is `undelete_returns_no_walked_journal_whose_database_was_renamed_away`.
 
 **Tests.** `undelete_of_a_database_returns_its_journal_or_names_it`, `undelete_returns_a_walked_journal_only_if_its_database_has_not_changed_since`, and the model in `trash/journals/tests.rs`.

@@ -206,13 +206,6 @@ impl<S: StagedState> Restore<S> {
             .and_then(|newest| Some(newest.get_last_restore()?.1)))
     }
 
-    /// Returns whether a disk has served a cluster that was restored since the backup.
-    pub fn is_repetition(&self, reports: &ServerReports) -> Result<bool, StoreError> {
-        let ancestry = RESTORE_ANCESTRY.get_row(&*self.state.get_view(), &())?.unwrap_or_default();
-        let mut hints = reports.reports.iter().flat_map(|report| &report.hints);
-        Ok(hints.any(|hints| hints.ancestry.get_last_restore() > ancestry.get_last_restore()))
-    }
-
     /// Returns the version that the restored cluster gets.
     pub fn get_cluster_version(&self) -> Result<ClusterVersion, StoreError> {
         Ok(stripefs_controller_state::get_cluster_version(&*self.state.get_view())?.max(self.disk_version))

@@ -207,7 +207,8 @@ pub async fn restore_metadata(
         ));
     }
     let cluster_id = credential.get_cluster_id();
-    let restore = restore_tier(&runtime, restore, backup_tier, &reports, &options, cluster_id).await?;
+    let restore =
+        restore_tier(&runtime, restore, backup_tier, reports.find_tier(), &options, cluster_id).await?;
     print_diagnostic(format_args!(
         "rebuilding the layouts from {}",
         join_items(reports.list_names().map(escape_text), ", ")

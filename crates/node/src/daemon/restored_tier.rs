@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use stripefs_archive::{Archive, BackupDirectory, open_tier};
-use stripefs_metadata::restore::{Restore, ServerReports};
+use stripefs_metadata::restore::Restore;
 use stripefs_protocol::archive::{TierConfiguration, TierIdentity, TierLocation};
 use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
 use stripefs_runtime::Runtime;
@@ -14,6 +14,8 @@ use super::metadata_restore::RestoreOptions;
 /// Stands for a location that only a checksum records. No marker is there, so nothing uses it, and a repeated restore
 /// asks for the true one.
 const UNKNOWN_TIER_PATH: &str = "/(lost)";
+/// `tier configure` checks the copies and adds one to the revision. This step marks a move that only a restore has made.
+const UNCHECKED_MOVE_STEP: u64 = 1 << 32;
 
 /// Returns the tier of the backup, with its access keys unless another option makes them needless.
 pub(super) fn load_backup_tier(
@@ -117,7 +119,7 @@ pub(super) async fn restore_tier(
     runtime: &Runtime,
     mut restore: Restore,
     backup_tier: Option<TierConfiguration>,
-    reports: &ServerReports,
+    last_used: Option<TierIdentity>,
     options: &RestoreOptions,
     cluster_id: &str,
 ) -> Result<Restore> {
@@ -125,7 +127,7 @@ pub(super) async fn restore_tier(
         restore.omit_tier();
     }
     let backup_revision = backup_tier.as_ref().map(|tier| tier.revision);
-    let moved_tier = reports.find_tier().filter(|tier| Some(tier.revision) > backup_revision);
+    let moved_tier = last_used.filter(|tier| Some(tier.revision) > backup_revision);
     let backup_location = backup_tier.as_ref().map(|tier| &tier.location);
     let is_backup_location =
         options.tier.as_ref().zip(backup_location).map(|(given, old)| is_same_location(given, old));
@@ -136,12 +138,14 @@ pub(super) async fn restore_tier(
         (Some(given), Some(checksum)) => {
             let is_recorded =
                 [given, &resolve_location(given)].map(TierLocation::compute_checksum).contains(&checksum);
-            // An earlier restore may have given the disks a wrong location, which its repetition must be able to correct.
+            // A repetition must be able to correct the location that an earlier restore was given.
+            let is_moved_by_restore = moved_tier.map(|tier| tier.revision)
+                == backup_revision.map(|revision| revision.saturating_add(UNCHECKED_MOVE_STEP));
             ensure!(
                 is_recorded
                     || is_backup_location != Some(true)
                     || options.is_tier_lost
-                    || restore.is_repetition(reports)?,
+                    || is_moved_by_restore,
                 "the archive tier has left {given} since this backup; name its new location with --tier, or add \
                  --lost-tier if that is lost"
             );
@@ -164,7 +168,8 @@ pub(super) async fn restore_tier(
         && given.compute_checksum() != tier.location.compute_checksum()
     {
         if has_moved(runtime, &tier, given).await {
-            (tier.revision, tier.location) = (tier.revision + 1, given.clone());
+            (tier.revision, tier.location) =
+                (tier.revision.saturating_add(UNCHECKED_MOVE_STEP), given.clone());
         } else {
             print_diagnostic(format_args!(
                 "if the tier has moved to {given}, run `stripefs tier configure` once the cluster is up"

@@ -168,6 +168,20 @@ fn undelete_returns_a_walked_journal_only_if_its_database_has_not_changed_since(
 }
 
 #[test]
+#[should_panic(expected = "the stale journal has returned")]
+fn undelete_returns_no_walked_journal_whose_database_was_renamed_away() {
+    let directory = SharedDirectory::create();
+    run_shell(&directory, "echo data | tee backup db db-wal >/dev/null");
+    let mut entries = fs::read_dir(directory.get_path(0, "")).unwrap();
+    entries.next().unwrap().unwrap();
+    fs::remove_file(directory.get_path(0, "db-wal")).unwrap();
+    run_shell(&directory, "mv db broken; mv backup db");
+    fs::remove_file(directory.get_path(0, "db")).unwrap();
+    directory.cluster.build_command(&format!("undelete mnt/0/{}/db", directory.name)).output().unwrap();
+    assert!(!directory.get_path(0, "db-wal").exists(), "the stale journal has returned");
+}
+
+#[test]
 fn undelete_returns_no_journal_whose_remover_had_the_database_open() {
     let directory = SharedDirectory::create();
     let (cluster, root) = (&directory.cluster, format!("mnt/0/{}", directory.name));

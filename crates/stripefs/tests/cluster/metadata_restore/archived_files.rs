@@ -483,10 +483,12 @@ fn the_former_location_of_the_tier_is_refused() {
     cluster.release_files("mnt/0/file");
     cluster.wait_for_deletions();
     (0..2).for_each(|server| wait_for_labels(cluster, server, 2));
-    cluster.prepare_restore(0..2);
     let command = format!("metadata restore backups --tier {}/", cluster.get_tier_directory().display());
-    assert_contains(&cluster.run_failing_command(&command), "name its new location");
-    model.verify_files(cluster, &cluster.restore_metadata("backups --tier mirror", 0..2, 0));
+    for _ in 0..2 {
+        cluster.prepare_restore(0..2);
+        assert_contains(&cluster.run_failing_command(&command), "name its new location");
+        model.verify_files(cluster, &cluster.restore_metadata("backups --tier mirror", 0..2, 0));
+    }
 }
 
 #[test]
