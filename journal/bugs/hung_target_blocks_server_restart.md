@@ -11,6 +11,6 @@ calls `try_exists` on the directory of every earlier counter record, including t
 **Fix.** The server's own targets are not looked up, and the others on a thread of their own. The targets that share a file system are counted from the results of the
 first step, since each target's thread had asked all the others too.
 
-**Test.** `the_lookup_of_a_hung_directory_does_not_block_the_caller`.
+**Test.** `the_lookup_of_a_hung_directory_does_not_block_the_caller`. It covers only that lookup, not a whole restart, and `targets_share_only_their_own_file_system` no longer looks up real devices.
 
 **Cost.** None.
