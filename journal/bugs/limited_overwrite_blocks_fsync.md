@@ -14,3 +14,6 @@ on its file, and its job keeps the debt. The reproducer's `fsync` takes about 1 
 **Test.** `a_limited_write_waits_before_its_effect_and_yields_the_lock_to_other_users`.
 
 **Cost.** That of the scans for blocked threads.
+
+**A race in its test.** The other user was a thread with the writer's descriptor table, so its `close` waited for the writer's next write, as a `close` must. That failed CI once, and two of
+about 50 runs. With a table of its own, 72 of 72 runs passed.

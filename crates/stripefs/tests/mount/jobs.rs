@@ -96,7 +96,8 @@ fn a_limited_write_waits_before_its_effect_and_yields_the_lock_to_other_users() 
         writer.wait_until_throttled(has_only_completed_writes);
         let path = directory.join("file");
         assert_call_returns("another user's fsync returns", move || {
-            File::open(path).unwrap().sync_all().unwrap()
+            // A close waits for the writes of its own descriptor table, which no other user's process shares.
+            run_with_own_descriptors(|| File::open(&path).unwrap().sync_all().unwrap())
         });
         writer.wait_until_throttled(has_only_completed_writes);
         let path = directory.join("file");
